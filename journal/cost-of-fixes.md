@@ -35,7 +35,7 @@ Both took about 2,420 µs a payment. The figures in docs/performance.md follow a
 | An evidence file that lists debits | 2 | 1 |
 | The merchant's database | 2 | 1 |
 
-The zones' rules have version 3, for a [collision-resistant digest](bug-state-digest-forgeable.md) that the runs above predate. The audit proof's version is unchanged.
+The zones' rules have version 3, for a [collision-resistant digest](bug-state-digest-forgeable.md). The audit proof's version is unchanged.
 
 ## Availability
 
