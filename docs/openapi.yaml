@@ -24,7 +24,7 @@ info:
     | `wrong_network` | 400 | yes | `network_id` is another network's |
     | `wrong_zone` | 400 | no | The channel belongs to another zone |
     | `bad_signature` | 400 | yes | The signature is invalid |
-    | `invalid_recipient` | 400 | yes, unless the zone may be added before a distant `expires_at` | The recipient's zone does not exist, or its key can never sign |
+    | `invalid_recipient` | 400 | yes; for a zone that can still be added, once the sender's zone is past `expires_at` | The recipient's zone does not exist, or its key can never sign |
     | `expiry_too_far` | 400 | no | `expires_at` is more than 30 s after `zone_time` |
     | `unknown_channel` | 404 | once the zone is past `expires_at` | The sender's channel has received nothing yet |
     | `unknown_prior_state` | 409 | no | Send the preceding transfer, then this one again |

@@ -10,7 +10,7 @@ added later could sign.
 **Cause.** `Admission` applied the shares, and looked for the channel, before it looked at the expiry.
 
 **Fix.** An expired transfer bypasses the shares and their queues, and gets its signed refusal. `unknown_channel` has a known outcome once a released block is
-past `expires_at`. `invalid_recipient` for an absent zone has one only if the transfer expires within 30 s.
+past `expires_at`. So has [`invalid_recipient` for an absent zone](bug-invalid-recipient-then-signed.md).
 
 A link is also down once its peer has credited nothing for 10 s while debits waited, so unexpired transfers to a stalled zone get a signed `link_down`. An overloaded peer
 still credits something, and the first credit brings the link up again.
@@ -20,5 +20,4 @@ still credits something, and the first credit brings the link up again.
 **Rejected.** A signed refusal for the empty channel: it needs a new version of the rules, and lets any key write to blocks. Calling a link down when its oldest
 debit is 2.5 s old: an overload would then refuse payments that it only delays.
 
-**Cost.** None measured. An unexpired transfer to a stalled zone gets `overloaded` for the first 10 s, and is then refused where it could have become pending. A zone that is added and registered within 30 s of an
-`invalid_recipient` could still sign a copy of that transfer.
+**Cost.** None measured. An unexpired transfer to a stalled zone gets `overloaded` for the first 10 s, and is then refused where it could have become pending.

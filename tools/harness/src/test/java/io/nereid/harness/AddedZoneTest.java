@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone that the ledger registers after the genesis. */
 class AddedZoneTest extends ZoneFixture {
@@ -83,9 +82,6 @@ class AddedZoneTest extends ZoneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-invalid-recipient-then-signed.md",
-      withExceptions = AssertionError.class)
   void signsNoTransferAfterAKnownInvalidRecipient() {
     ChannelView view = alice.readView();
     Submission payment =

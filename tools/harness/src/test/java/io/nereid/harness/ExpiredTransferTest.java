@@ -9,6 +9,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.Collections;
@@ -70,11 +71,24 @@ class ExpiredTransferTest extends ZoneFixture {
   }
 
   @Test
-  void transferToAnAbsentZoneHasNoKnownOutcomeBeforeADistantExpiry() {
+  void transferToAnAbsentZoneHasAKnownOutcomeOnlyAfterItsExpiry() {
     Address recipient = new Address(2, carol.address.key());
+    Submission payment = sign(alice, recipient, 5_000);
+    assertThat(getError(alice.submit(payment)).outcomeKnown()).isFalse();
+    assertThat(getError(alice.submit(sign(alice, recipient, 3_600_000))).outcomeKnown()).isFalse();
+
+    simulation.runFor(Duration.ofSeconds(6));
+
+    ApiError error = getError(alice.submit(payment));
+    assertThat(error.code()).isEqualTo(ErrorCode.INVALID_RECIPIENT);
+    assertThat(error.outcomeKnown()).isTrue();
+  }
+
+  @Test
+  void transferToAZoneThatCanNeverExistHasAKnownOutcome() {
+    Address recipient = new Address(Genesis.MAX_ZONES, carol.address.key());
 
     assertThat(getError(alice.submit(sign(alice, recipient, 20_000))).outcomeKnown()).isTrue();
-    assertThat(getError(alice.submit(sign(alice, recipient, 3_600_000))).outcomeKnown()).isFalse();
   }
 
   private static Submission sign(Account sender, Address recipient, long lifetimeMillis) {

@@ -10,6 +10,7 @@ import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
@@ -330,14 +331,15 @@ final class Admission {
               + state.getZone());
     }
     if (!recipient.isLedgerAccount() && recipient.zone() >= context.getZoneCount()) {
-      // The zone may be added before a distant expiry.
-      boolean expiresSoon = terms.expiresAt() - clock.getTime() <= Transfer.MAX_LIFETIME_MILLIS;
+      // The operator can add the zone at any time, and a later leader would sign a copy.
+      boolean isOutcomeKnown =
+          recipient.zone() >= Genesis.MAX_ZONES || releasedBlockTime > terms.expiresAt();
       String message =
           "the recipient's zone is "
               + recipient.zone()
               + ", expected 0 to "
               + (context.getZoneCount() - 1);
-      return new ApiError(ErrorCode.INVALID_RECIPIENT, message, expiresSoon, 0, null, null);
+      return new ApiError(ErrorCode.INVALID_RECIPIENT, message, isOutcomeKnown, 0, null, null);
     }
     if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
       return createKeyError(recipient);
