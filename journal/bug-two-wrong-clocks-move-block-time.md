@@ -15,5 +15,5 @@ So no single clock, the ledger's included, moves the time or holds it back. It i
 **The first fix caused a new bug**, which a model-run tester of the servers found. It lacked the last batch's time, so the ledger's clock and one replica's together set the time back, and valid tokens and transfers
 were refused. One slow machine that runs both was enough, and so was a paused server that read old messages from a crashed ledger and a crashed peer.
 
-**Cost.** If a whole group restarts while the ledger's clock and one replica's are behind, [its time lags](bug-restart-with-slow-ledger-clock.md) by its downtime until one is corrected.
+**Cost.** It caused [a lag after a restart](bug-restart-with-slow-ledger-clock.md), of which one case remains.
 Three clocks that are ahead still move it, and so do two if the leader has not reached the ledger since its start.

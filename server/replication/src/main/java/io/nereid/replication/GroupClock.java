@@ -33,6 +33,10 @@ final class GroupClock {
     return readSortedTimes()[0];
   }
 
+  int getReportCount() {
+    return reports.size();
+  }
+
   private long[] readSortedTimes() {
     long nowNanos = loop.nanoTime();
     long[] times = new long[reports.size() + 1];

@@ -197,6 +197,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasAllClocks() {
+    return clock.getReportCount() == peers.size();
+  }
+
+  @Override
   public long getLagMillis() {
     return comparison.getLagMillis();
   }

@@ -68,6 +68,9 @@ public interface ReplicatedLog {
   /** Returns the earliest of the replicas' wall clocks, in Unix milliseconds. */
   long getEarliestTimeMillis();
 
+  /** Returns whether both peers have reported their clocks since this replica's start. */
+  boolean hasAllClocks();
+
   /** Returns for how long this replica has lacked a command that a peer has applied. */
   long getLagMillis();
 

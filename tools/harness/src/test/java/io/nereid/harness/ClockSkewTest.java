@@ -5,14 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Wrong clocks of replicas and of the ledger. */
 class ClockSkewTest {
@@ -77,9 +78,6 @@ class ClockSkewTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restart-with-slow-ledger-clock.md",
-      withExceptions = AssertionError.class)
   void aRestartWithTwoSlowClocksDoesNotDelayTheZonesTime() {
     simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofHours(-1));
     cluster.listReplicas(0).getFirst().setClockSkew(Duration.ofHours(-1));
@@ -89,6 +87,55 @@ class ClockSkewTest {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+  }
+
+  @Test
+  void aRestartThatOutlastsTheErrorOfASharedClockDoesNotDelayTheZonesTime() {
+    restartWithLedgerOnFirstHost();
+    simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofSeconds(-40));
+    cluster.listReplicas(0).getFirst().setClockSkew(Duration.ofSeconds(-40));
+
+    restartReplicas(Duration.ofMinutes(1));
+
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(alice.readView().zoneTime()).isBetween(alice.getTime() - 1_000, alice.getTime());
+  }
+
+  @Test
+  void aLedgerOnAReplicasHostLimitsTwoClocksThatJumpAhead() {
+    restartWithLedgerOnFirstHost();
+
+    paymentsContinueWhileTwoClocksAreAnHourAhead();
+  }
+
+  @Test
+  void aRestartWithTwoClocksAheadDoesNotMoveTheZonesTime() {
+    cluster.listReplicas(0).subList(1, 3).forEach(it -> it.setClockSkew(Duration.ofHours(1)));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    restartReplicas(Duration.ofSeconds(1));
+
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(alice.readView().zoneTime()).isLessThanOrEqualTo(alice.getTime() + 5_000);
+  }
+
+  private void restartWithLedgerOnFirstHost() {
+    Topology topology = cluster.getTopology();
+    Topology.Node ledger = topology.getNode(NodeId.LEDGER);
+    String host = topology.getNode(NodeId.ofReplica(0, 0)).host();
+    List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
+    nodes.set(
+        nodes.indexOf(ledger),
+        new Topology.Node(NodeId.LEDGER, host, ledger.peerPort(), ledger.url()));
+    NodeId.listReplicas(0).forEach(it -> cluster.installTopology(it, topology.withNodes(nodes)));
+    restartReplicas(Duration.ZERO);
+  }
+
+  private void restartReplicas(Duration downtime) {
+    cluster.listReplicas(0).forEach(Host::crash);
+    simulation.runFor(downtime);
+    cluster.listReplicas(0).forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(5));
   }
 
   @Test

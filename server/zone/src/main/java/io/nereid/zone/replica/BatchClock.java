@@ -15,13 +15,18 @@ final class BatchClock {
 
   private final EventLoop loop;
   private final LedgerClient ledger;
+  private final boolean isLedgerOnReplicaHost;
 
   /** The highest difference between a batch's time and the monotonic time of its execution. */
   private long batchOffsetMillis = Long.MIN_VALUE / 2;
 
-  BatchClock(EventLoop loop, LedgerClient ledger) {
+  /** False while {@link #batchOffsetMillis} may be from a replay, which omits the downtime. */
+  private boolean isContinuous;
+
+  BatchClock(EventLoop loop, LedgerClient ledger, boolean isLedgerOnReplicaHost) {
     this.loop = loop;
     this.ledger = ledger;
+    this.isLedgerOnReplicaHost = isLedgerOnReplicaHost;
   }
 
   /** Time that has run on since a batch is no jump, so slow or stale sources cannot undo it. */
@@ -29,13 +34,27 @@ final class BatchClock {
     batchOffsetMillis = Math.max(batchOffsetMillis, timeMillis - getMonotonicMillis());
   }
 
+  /** Records whether the batches have reached the median of all three clocks. */
+  void checkContinuity(ReplicatedLog log) {
+    isContinuous |=
+        log.hasAllClocks() && log.getTimeMillis() <= extrapolateBatchTime() + MAX_LEAD_MILLIS;
+  }
+
   long getTimeMillis(ReplicatedLog log) {
     long median = log.getTimeMillis();
-    long limit =
-        Math.max(
-            ledger.estimateTimeMillis().orElse(median) + MAX_LEAD_MILLIS,
-            batchOffsetMillis + getMonotonicMillis());
+    long ledgerLimit = ledger.estimateTimeMillis().orElse(median) + MAX_LEAD_MILLIS;
+    long batchTime = extrapolateBatchTime();
+    // After a downtime only the ledger's clock can outvote the median. It must not if it is a
+    // replica's clock again, or if the last batch shows that it is slow.
+    if (!isContinuous && (isLedgerOnReplicaHost || ledgerLimit + MAX_LEAD_MILLIS < batchTime)) {
+      return median;
+    }
+    long limit = Math.max(ledgerLimit, batchTime);
     return median <= limit ? median : Math.max(limit, log.getEarliestTimeMillis());
+  }
+
+  private long extrapolateBatchTime() {
+    return batchOffsetMillis + getMonotonicMillis();
   }
 
   private long getMonotonicMillis() {

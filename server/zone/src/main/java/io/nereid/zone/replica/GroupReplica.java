@@ -52,7 +52,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     this.group = group;
     this.logGeneration = logGeneration;
     this.onDiscarded = onDiscarded;
-    clock = new BatchClock(group.env().loop(), group.ledger());
+    clock = new BatchClock(group.env().loop(), group.ledger(), isLedgerOnReplicaHost(group));
     for (ZoneContext context : group.zones()) {
       zones.put(context.getZone(), new Replica(context, group.keyring(), this, logGeneration));
     }
@@ -76,6 +76,12 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     }
   }
 
+  private static boolean isLedgerOnReplicaHost(GroupContext group) {
+    String ledgerHost = group.topology().getNode(NodeId.LEDGER).host();
+    return NodeId.listReplicas(group.getFirstZone()).stream()
+        .anyMatch(replica -> group.topology().getNode(replica).host().equals(ledgerHost));
+  }
+
   public int getLogGeneration() {
     return logGeneration;
   }
@@ -89,6 +95,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   }
 
   public void onLedgerHead(LedgerHead head) {
+    clock.checkContinuity(log);
     zones.values().forEach(zone -> zone.onLedgerHead(head));
   }
 
