@@ -11,4 +11,4 @@ With a long history it might never end, and meanwhile reads of idle channels fai
 
 **Test.** `ArchiveFaultTest.indexRebuildContinuesAfterEachFailedWrite`.
 
-**Cost.** None. A merge is repeated as a whole, and a restart of the process still begins the rebuild again.
+**Cost.** None. A merge is repeated as a whole.

@@ -7,7 +7,7 @@
 **Cause.** The first release signed `salaries /2` and `refund:ID: cup`. Later ones trim the part before they join it, but compared whole references.
 
 **Fix.** In both SDKs, the canonical form drops white space before a refund's key. The store lists a batch's references under its trimmed name.
-A third case is [still open](bug-untrimmed-reference-after-restore.md).
+A third case needed [the watchtowers](bug-untrimmed-reference-after-restore.md).
 
 **Tests.** `UntrimmedReferenceTest.refundKeyRefundsOnce`, `PayoutRerunTest.batchThatTheFirstReleasePaidWithAnUntrimmedNameIsSkipped`, and the
 refund key test of `sdk.test.ts`.

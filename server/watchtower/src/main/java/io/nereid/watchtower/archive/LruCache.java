@@ -42,7 +42,7 @@ public final class LruCache<K, V> {
     }
   }
 
-  synchronized void removeValue(K key) {
+  public synchronized void removeValue(K key) {
     Sized<V> sized = values.remove(key);
     usedBytes -= sized == null ? 0 : sized.heapBytes;
   }

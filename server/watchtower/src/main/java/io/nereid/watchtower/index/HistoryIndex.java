@@ -49,6 +49,7 @@ public final class HistoryIndex {
 
   private final List<Run> obsoleteRuns = new ArrayList<>();
   private final Set<Run> lockedRuns = new HashSet<>();
+  private final RunRebuilds rebuilds = new RunRebuilds();
 
   /** The archived runs that are not in use, but that a view or the stored manifest may name. */
   private final List<Run> replacedArchivedRuns = new ArrayList<>();
@@ -61,7 +62,6 @@ public final class HistoryIndex {
   private MemoryTable activeTable = new MemoryTable(0);
   private @Nullable MemoryTable frozenTable;
   private long manifestSequence;
-  private boolean rebuilding;
   private long rebuiltCount;
 
   private boolean manifestChanged;
@@ -78,22 +78,32 @@ public final class HistoryIndex {
         Manifest.readNewest(storage)
             .orElseGet(
                 () ->
-                    new Manifest(0, Hash.generate(loop.getRandom()), List.of(), null, Bytes.EMPTY));
+                    new Manifest(
+                        0,
+                        Hash.generate(loop.getRandom()),
+                        List.of(),
+                        null,
+                        Bytes.EMPTY,
+                        List.of()));
     this.salt = manifest.salt();
     this.checkpoint = manifest.checkpoint();
 
     this.manifestSequence = manifest.sequence();
     manifest.runs().forEach(descriptor -> runs.add(storage.openRun(descriptor)));
     this.summary = manifest.summary() == null ? null : storage.openRun(manifest.summary());
+    manifest.rebuilds().forEach(rebuilds::saveProgress);
+    runs.stream()
+        .filter(run -> rebuilds.hasProgress(run) && !run.getDescriptor().isOutdated())
+        .forEach(run -> run.markDamaged("a restart interrupted the rebuild of " + run.getPath()));
     writeManifestBlocking(); // Repairs a copy that is old, damaged or missing.
     deleteUnusedFiles();
   }
 
   private void deleteUnusedFiles() {
     Set<String> liveNames = new HashSet<>(Manifest.FILE_NAMES);
-    streamAllRuns()
-        .filter(run -> !run.getDescriptor().isArchived())
-        .forEach(run -> liveNames.add(LocalRun.formatFileName(run.getDescriptor())));
+    Stream.concat(streamAllRuns().map(Run::getDescriptor), rebuilds.streamSavedParts())
+        .filter(descriptor -> !descriptor.isArchived())
+        .forEach(descriptor -> liveNames.add(LocalRun.formatFileName(descriptor)));
     storage.local().listFiles().stream()
         .filter(name -> !liveNames.contains(name))
         .forEach(storage.local()::delete);
@@ -101,6 +111,7 @@ public final class HistoryIndex {
 
   /** Removes every run and the checkpoint. Only for a start, before any background work. Blocks. */
   public void clear() {
+    runs.forEach(rebuilds::removeProgress);
     close();
     checkpoint = Bytes.EMPTY;
     writeManifestBlocking();
@@ -240,32 +251,65 @@ public final class HistoryIndex {
     return streamAllRuns().filter(Run::isDamaged).map(Run::getPath).findFirst().orElse(null);
   }
 
+  /** Returns how many runs of an earlier release await their rebuild. */
+  public long countOutdatedRuns() {
+    return runs.stream().filter(run -> run.getDescriptor().isOutdated()).count();
+  }
+
   public long getRebuiltCount() {
     return rebuiltCount;
   }
 
   /**
-   * Returns the builder of a damaged run's replacement, or null if there is none or a rebuild is in
-   * progress. {@link #finishRebuild} or {@link #cancelRebuild} must follow.
+   * Returns the builder of a damaged or outdated run's replacement, or null if no rebuild can
+   * start. {@link #finishRebuild} or {@link #cancelRebuild} must follow.
    */
   public @Nullable RunBuilder startRebuild(int maxTableRecords) {
-    for (int i = runs.size() - 1; i >= 0 && !rebuilding; i--) {
-      Run run = runs.get(i);
-      if (run.isDamaged() && !lockedRuns.contains(run)) {
-        rebuilding = true;
-        Bytes startBoundary = i == 0 ? Bytes.EMPTY : runs.get(i - 1).getDescriptor().boundary();
-        return new RunBuilder(
-            storage, run, startBoundary, maxTableRecords, loop.getRandom().nextLong());
-      }
+    Run run = rebuilds.selectRun(runs, it -> !lockedRuns.contains(it));
+    if (run == null) {
+      return null;
     }
-    return null;
+    int runIndex = runs.indexOf(run);
+    Bytes startBoundary =
+        runIndex == 0 ? Bytes.EMPTY : runs.get(runIndex - 1).getDescriptor().boundary();
+    RunBuilder builder =
+        new RunBuilder(
+            storage,
+            run,
+            rebuilds.getProgress(run, startBoundary),
+            maxTableRecords,
+            loop.getRandom().nextLong());
+    rebuilds.addBuilder(builder);
+    return builder;
   }
 
-  public void cancelRebuild() {
-    rebuilding = false;
+  /**
+   * Returns false once the builder's run has been merged or archived. An outdated run is not locked
+   * against that, since its rebuild may wait for a lost block.
+   */
+  public boolean needsRebuild(RunBuilder builder) {
+    return runs.contains(builder.getDamagedRun());
   }
 
-  /** Replaces the damaged run in the background. */
+  /** Stores the progress that {@code builder} has recorded, in the background. */
+  public void saveRebuildProgress(RunBuilder builder) {
+    RunBuilder.Progress progress = builder.takeProgress();
+    if (needsRebuild(builder)) {
+      rebuilds.saveProgress(progress);
+      obsoleteRuns.addAll(builder.takeObsoleteParts());
+      commitRuns();
+    }
+  }
+
+  /** Ends a rebuild, and deletes its parts. */
+  public void cancelRebuild(RunBuilder builder) {
+    builder.discard();
+    rebuilds.removeBuilder(builder);
+    obsoleteRuns.addAll(builder.takeObsoleteParts());
+    commitRuns();
+  }
+
+  /** Replaces the builder's run in the background. */
   public void finishRebuild(RunBuilder builder) {
     List<@Nullable Run> result = new ArrayList<>(1);
     AtomicBoolean isArchiveUnavailable = new AtomicBoolean();
@@ -276,22 +320,32 @@ public final class HistoryIndex {
           } catch (ArchiveUnavailableException e) {
             isArchiveUnavailable.set(true);
           } catch (CorruptDataException e) {
-            builder.discard(); // The run stays damaged, so another rebuild starts.
+            // A part is damaged. The run stays as it is, so another rebuild starts.
           }
         },
         () -> {
           if (isArchiveUnavailable.get()) {
             loop.schedule(RETRY_DELAY, () -> finishRebuild(builder));
-            return;
-          }
-          rebuilding = false;
-          if (!result.isEmpty()) {
-
-            rebuiltCount++;
-            replaceRuns(List.of(builder.getDamagedRun()), result.getFirst());
-            commitRuns();
+          } else if (result.isEmpty()) {
+            cancelRebuild(builder);
+          } else {
+            installRebuiltRun(builder, result.getFirst());
           }
         });
+  }
+
+  private void installRebuiltRun(RunBuilder builder, @Nullable Run output) {
+    if (lockedRuns.contains(builder.getDamagedRun())) {
+      loop.schedule(RETRY_DELAY, () -> installRebuiltRun(builder, output));
+      return;
+    }
+    if (needsRebuild(builder)) {
+      rebuiltCount++;
+      replaceRuns(List.of(builder.getDamagedRun()), output);
+    } else if (output != null) {
+      obsoleteRuns.add(output);
+    }
+    cancelRebuild(builder);
   }
 
   void replaceRuns(List<Run> inputs, @Nullable Run output) {
@@ -299,6 +353,7 @@ public final class HistoryIndex {
       runs.add(runs.indexOf(inputs.getFirst()), output);
     }
     runs.removeAll(inputs);
+    inputs.forEach(rebuilds::removeProgress);
     obsoleteRuns.addAll(inputs);
     inputs.stream()
         .filter(run -> run.getDescriptor().isArchived())
@@ -331,7 +386,7 @@ public final class HistoryIndex {
    */
   @Nullable Set<String> listUsedArchivedIds() {
     replacedArchivedRuns.removeIf(run -> !run.isReferenced());
-    return rebuilding
+    return rebuilds.usesArchive()
         ? null
         : Stream.concat(listRuns(true).stream(), replacedArchivedRuns.stream())
             .map(run -> run.getDescriptor().formatId())
@@ -399,13 +454,13 @@ public final class HistoryIndex {
 
   Run.Descriptor describeMerge(List<Run> inputs) {
     Run.Descriptor last = inputs.getLast().getDescriptor();
-    return describeRun(last.level() + 1, last.isArchived(), last.boundary());
+    return describeRun(last.level() + 1, last.isArchived(), last.boundary()).withInputs(inputs);
   }
 
   /** Names a new run, whose size is known once it is written. */
   Run.Descriptor describeRun(int level, boolean isArchived, Bytes boundary) {
     return new Run.Descriptor(
-        loop.getRandom().nextLong(Long.MAX_VALUE), level, 0, 0, isArchived, boundary);
+        loop.getRandom().nextLong(Long.MAX_VALUE), level, 0, 0, isArchived, boundary, false);
   }
 
   /** {@code installer} receives null if an input turned out to be damaged. */
@@ -460,7 +515,8 @@ public final class HistoryIndex {
         salt,
         runs.stream().map(Run::getDescriptor).toList(),
         summary == null ? null : summary.getDescriptor(),
-        checkpoint);
+        checkpoint,
+        rebuilds.listProgress());
   }
 
   /** Closes the files. No background work may be in flight. */

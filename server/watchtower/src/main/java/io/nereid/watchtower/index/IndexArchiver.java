@@ -101,7 +101,7 @@ public final class IndexArchiver {
       return false;
     }
     List<Run> summarized = Stream.concat(Stream.ofNullable(summary), moved.stream()).toList();
-    Run.Descriptor copyDescriptor = index.describeRun(0, true, boundary);
+    Run.Descriptor copyDescriptor = index.describeRun(0, true, boundary).withInputs(moved);
     Run.Descriptor summaryDescriptor = index.describeRun(0, false, boundary);
     runJob(
         moved,

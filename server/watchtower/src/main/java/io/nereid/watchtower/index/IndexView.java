@@ -110,6 +110,27 @@ public final class IndexView implements AutoCloseable {
   }
 
   /**
+   * Returns the last sequence of {@code key} in the outdated runs, or 0 if they have none from
+   * {@code fromSequence} on.
+   */
+  public long findLastOutdatedSequence(IndexKey key, long fromSequence) {
+    for (Run run : runs.reversed()) {
+      Run.Descriptor descriptor = run.getDescriptor();
+      if (!descriptor.isOutdated()) {
+        continue;
+      }
+      if (descriptor.isArchived() && isAboveArchive(key, fromSequence)) {
+        return 0;
+      }
+      IndexEntry last = run.findFloor(key, Long.MAX_VALUE);
+      if (last != null) {
+        return last.sequence() < fromSequence ? 0 : last.sequence();
+      }
+    }
+    return 0;
+  }
+
+  /**
    * Returns whether the archived runs are known to have no entry of {@code key} from {@code
    * sequence} on.
    */

@@ -11,6 +11,7 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,19 +23,49 @@ import org.slf4j.LoggerFactory;
  *
  * @param sequence rises with each write, so that the newer copy wins
  * @param summary the local part of the archived runs
+ * @param rebuilds where each unfinished rebuild resumes after a restart
  */
 record Manifest(
     long sequence,
     Hash salt,
     List<Run.Descriptor> runs,
     Run.@Nullable Descriptor summary,
-    Bytes checkpoint) {
+    Bytes checkpoint,
+    List<RunBuilder.Progress> rebuilds) {
   static final List<String> FILE_NAMES = List.of("manifest", "manifest-copy");
 
   private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
 
   /** Version 1 has no reader: its index lacks keys and boundaries, so it is built again. */
-  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class).withVersion(3);
+  private static final Codec<Manifest> CODEC =
+      Codec.of(Manifest.class)
+          .withVersion(4, Map.of(3, in -> Codec.of(Version3.class).read(in).toManifest()));
+
+  /** Its runs have each payment only under the reference as signed. */
+  private record Version3(
+      long sequence,
+      Hash salt,
+      List<Version3Run> runs,
+      @Nullable Version3Run summary,
+      Bytes checkpoint) {
+    Manifest toManifest() {
+      return new Manifest(
+          sequence,
+          salt,
+          runs.stream().map(run -> run.toDescriptor(true)).toList(),
+          summary == null ? null : summary.toDescriptor(false),
+          checkpoint,
+          List.of());
+    }
+  }
+
+  private record Version3Run(
+      long id, int level, long recordCount, long byteCount, boolean isArchived, Bytes boundary) {
+    Run.Descriptor toDescriptor(boolean isOutdated) {
+      return new Run.Descriptor(
+          id, level, recordCount, byteCount, isArchived, boundary, isOutdated);
+    }
+  }
 
   static Optional<Manifest> readNewest(IndexStorage storage) {
     return FILE_NAMES.stream()

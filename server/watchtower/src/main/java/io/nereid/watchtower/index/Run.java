@@ -18,11 +18,27 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
    * @param level counts the merges behind the run, in its tier
    * @param byteCount the stored size
    * @param boundary the owner's, from the last flush that the run contains
+   * @param isOutdated some records were derived by an earlier release, which omitted keys. The run
+   *     is readable, and is rebuilt in the background.
    */
   record Descriptor(
-      long id, int level, long recordCount, long byteCount, boolean isArchived, Bytes boundary) {
+      long id,
+      int level,
+      long recordCount,
+      long byteCount,
+      boolean isArchived,
+      Bytes boundary,
+      boolean isOutdated) {
     Descriptor withSize(long newRecordCount, long newByteCount) {
-      return new Descriptor(id, level, newRecordCount, newByteCount, isArchived, boundary);
+      return new Descriptor(
+          id, level, newRecordCount, newByteCount, isArchived, boundary, isOutdated);
+    }
+
+    /** Returns the descriptor for a run that holds the records of {@code inputs}. */
+    Descriptor withInputs(List<Run> inputs) {
+      boolean hasOutdatedInput = inputs.stream().anyMatch(run -> run.descriptor.isOutdated);
+      return new Descriptor(
+          id, level, recordCount, byteCount, isArchived, boundary, hasOutdatedInput);
     }
 
     String formatId() {

@@ -4,15 +4,23 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the records of a damaged run into its replacement, in bounded memory. Calls block, and one
- * thread at a time makes them.
+ * Sorts the records of a damaged or outdated run into its replacement, in bounded memory. Calls
+ * block, and one thread at a time makes them.
  */
 public final class RunBuilder {
+  /**
+   * The rebuild of run {@code runId} has written its records up to {@code boundary} to {@code
+   * parts}.
+   */
+  record Progress(long runId, List<Run.Descriptor> parts, Bytes boundary) {}
+
   private final IndexStorage storage;
   private final Run damagedRun;
   private final Bytes startBoundary;
@@ -25,16 +33,22 @@ public final class RunBuilder {
   private MemoryTable table = new MemoryTable(0);
   private boolean hasFailedWrite;
 
-  RunBuilder(
-      IndexStorage storage, Run damagedRun, Bytes startBoundary, int maxTableRecords, long seed) {
+  /** The merged parts. The stored manifest may still name them, so the index deletes them. */
+  private final List<Run> obsoleteParts = new ArrayList<>();
+
+  private boolean hasNewParts;
+  private @Nullable Progress unsavedProgress;
+
+  RunBuilder(IndexStorage storage, Run damagedRun, Progress start, int maxTableRecords, long seed) {
     this.storage = storage;
     this.damagedRun = damagedRun;
-    this.startBoundary = startBoundary;
+    this.startBoundary = start.boundary();
+    start.parts().forEach(part -> parts.add(storage.openRun(part)));
     this.maxTableRecords = maxTableRecords;
     this.random = new SplittableRandom(seed);
   }
 
-  /** Returns the boundary of the flush before the run's first record; empty for the oldest run. */
+  /** Returns the boundary before the first record to add; empty at the start of the oldest run. */
   public Bytes getStartBoundary() {
     return startBoundary;
   }
@@ -76,6 +90,44 @@ public final class RunBuilder {
     hasFailedWrite = false;
   }
 
+  /**
+   * If a part was written since the last call, writes the remaining records too, so that a restart
+   * can resume at the boundary of the records added so far.
+   *
+   * @throws ArchiveUnavailableException and loses nothing
+   */
+  public void recordProgress(Supplier<Bytes> boundarySupplier) {
+    if (hasNewParts) {
+      if (table.size() > 0) {
+        writeTable();
+      }
+      writeDueParts();
+      hasNewParts = false;
+      unsavedProgress =
+          new Progress(
+              damagedRun.getDescriptor().id(),
+              parts.stream().map(Run::getDescriptor).toList(),
+              boundarySupplier.get());
+    }
+  }
+
+  /** Returns whether {@link HistoryIndex#saveRebuildProgress} is due. */
+  public boolean hasUnsavedProgress() {
+    return unsavedProgress != null;
+  }
+
+  Progress takeProgress() {
+    Progress progress = Objects.requireNonNull(unsavedProgress);
+    unsavedProgress = null;
+    return progress;
+  }
+
+  List<Run> takeObsoleteParts() {
+    List<Run> taken = List.copyOf(obsoleteParts);
+    obsoleteParts.clear();
+    return taken;
+  }
+
   /** Returns the new run, or null if it has no record. It can be repeated after an outage. */
   @Nullable Run finishRun() {
     if (table.size() > 0) {
@@ -88,9 +140,10 @@ public final class RunBuilder {
     return parts.removeFirst();
   }
 
-  /** Deletes the files written so far. */
-  public void discard() {
-    deleteParts(parts);
+  /** Makes all parts obsolete. */
+  void discard() {
+    obsoleteParts.addAll(parts);
+    parts.clear();
   }
 
   private int getLevel(int partIndex) {
@@ -100,21 +153,15 @@ public final class RunBuilder {
   private void writeTable() {
     parts.add(storage.writeRun(describePart(0), table::writeSorted));
     table = new MemoryTable(0);
+    hasNewParts = true;
   }
 
   private void mergeParts(int fromIndex, int level) {
     List<Run> inputs = parts.subList(fromIndex, parts.size());
     Run merged = storage.writeRun(describePart(level), writer -> writer.mergeRuns(inputs));
-    deleteParts(inputs);
+    obsoleteParts.addAll(inputs);
+    inputs.clear();
     parts.add(merged);
-  }
-
-  private void deleteParts(List<Run> obsolete) {
-    for (Run part : obsolete) {
-      storage.deleteRun(part.getDescriptor());
-      part.release();
-    }
-    obsolete.clear();
   }
 
   private Run.Descriptor describePart(int level) {
@@ -124,6 +171,7 @@ public final class RunBuilder {
         0,
         0,
         damagedRun.getDescriptor().isArchived(),
-        getEndBoundary());
+        getEndBoundary(),
+        false);
   }
 }

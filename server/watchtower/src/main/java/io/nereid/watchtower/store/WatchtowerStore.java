@@ -302,6 +302,10 @@ public final class WatchtowerStore {
         "nereid_watchtower_index_runs",
         "Files of the history index.",
         store.getIndex()::getRunCount);
+    metrics.registerGauge(
+        "nereid_watchtower_outdated_index_runs",
+        "Index files of an earlier release that await their rebuild.",
+        store.getIndex()::countOutdatedRuns);
     String indexBytes = "nereid_watchtower_index_bytes";
     String indexHelp = "Size of the history index, by tier.";
     metrics.registerGauge(

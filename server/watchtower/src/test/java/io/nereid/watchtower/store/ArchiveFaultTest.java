@@ -337,6 +337,36 @@ class ArchiveFaultTest {
     assertServesHistory(0);
   }
 
+  /** Each process can write the index of one batch of blocks, but not of all. */
+  @Test
+  void indexRebuildContinuesAfterEachRestart() {
+    useBucket();
+    extendHistory(1);
+    for (int round = 0; round < 12; round++) {
+      extendHistory(0);
+    }
+    AtomicInteger writeCount = new AtomicInteger();
+    isUnwritable =
+        key -> key.contains("/index/watchtower-0/") && writeCount.incrementAndGet() > 400;
+    restartWithoutIndex();
+
+    int restartCount = 0;
+    simulation.runFor(TRIM_TIME);
+    while (getMetric("rebuilt_index_runs_total") == 0 && restartCount < 20) {
+      host.losePower();
+      writeCount.set(0);
+      host.start();
+      restartCount++;
+      simulation.runFor(TRIM_TIME);
+    }
+
+    assertThat(restartCount).isBetween(1, 19);
+    isUnwritable = _ -> false;
+    simulation.runFor(TRIM_TIME);
+    assertServesHistory(0);
+    assertServesHistory(1);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-lost-pack-blocks-index-rebuild.md",

@@ -15,12 +15,12 @@ public final class RunFileParser {
     records.add(KEY, 3, 4, 5);
     LocalRunWriter.writeRun(
         disk,
-        new Run.Descriptor(1, 0, 1, LocalRun.PAGE_BYTES, false, Bytes.EMPTY),
+        new Run.Descriptor(1, 0, 1, LocalRun.PAGE_BYTES, false, Bytes.EMPTY, false),
         writer -> writer.addRecord(records, 0));
   }
 
   public static void readFile(Disk disk) {
-    new LocalRun(disk, new Run.Descriptor(1, 0, 1, LocalRun.PAGE_BYTES, false, Bytes.EMPTY))
+    new LocalRun(disk, new Run.Descriptor(1, 0, 1, LocalRun.PAGE_BYTES, false, Bytes.EMPTY, false))
         .collectEntries(KEY, 1, 10, new ArrayList<>());
   }
 }

@@ -20,7 +20,7 @@ public record IndexBoundary(long position, long unindexedPosition, List<LogNote.
     return bytes.size() == 0 ? new IndexBoundary(0, 0, List.of()) : CODEC.decode(bytes.array());
   }
 
-  Bytes encode() {
+  public Bytes encode() {
     return new Bytes(CODEC.encode(this));
   }
 }

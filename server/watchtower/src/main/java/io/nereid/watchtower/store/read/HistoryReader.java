@@ -36,6 +36,7 @@ import io.nereid.watchtower.store.log.LogNote;
 import io.nereid.watchtower.store.quorum.StoreContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,17 +45,18 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers history queries from the index and the blocks that it names. */
 public final class HistoryReader implements ZoneHistory {
   /** A page ends once it has decoded this much, about 40 ms of work. */
-  private static final long MAX_PAGE_READ_BYTES = 8 << 20;
+  static final long MAX_PAGE_READ_BYTES = 8 << 20;
 
   /**
    * On slow storage a page ends after this time, or no answer would precede its caller's timeout.
    */
-  private static final long MAX_PAGE_NANOS = Duration.ofMillis(100).toNanos();
+  static final long MAX_PAGE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Each page of debits costs its duty a round trip through a ledger block. */
   private static final int MIN_DEBIT_BLOCKS = 8;
@@ -297,17 +299,8 @@ public final class HistoryReader implements ZoneHistory {
   /** {@code head} was read first, so the page has every match up to it while blocks are indexed. */
   private <T> List<T> readChain(
       Kind kind, PageQuery query, long head, BiFunction<HistoryReader, IndexEntry, T> reader) {
-    int limit = Math.min(query.limit(), PageQuery.MAX_LIMIT);
     List<IndexEntry> entries =
-        index
-            .listEntries(
-                selectKey(kind, query),
-                keys.getChannelKey(kind, query.channel(), null),
-                query.from(),
-                limit)
-            .stream()
-            .filter(entry -> entry.sequence() <= head)
-            .toList();
+        listMatches(kind, query).stream().filter(entry -> entry.sequence() <= head).toList();
     if (entries.isEmpty() || !blocks.isArchived(entries.getFirst().location())) {
       return readPage(entries, PageQuery.MIN_PARTIAL_PAGE_SIZE, entry -> reader.apply(this, entry));
     }
@@ -323,6 +316,24 @@ public final class HistoryReader implements ZoneHistory {
                         reader.apply(new HistoryReader(ownBlocks, context), entry)))
         .stream()
         .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<IndexEntry> listMatches(Kind kind, PageQuery query) {
+    int limit = Math.min(query.limit(), PageQuery.MAX_LIMIT);
+    IndexKey key = selectKey(kind, query);
+    List<IndexEntry> entries =
+        index.listEntries(
+            key, keys.getChannelKey(kind, query.channel(), null), query.from(), limit);
+    if (kind != Kind.STATES || query.recipient() == null) {
+      return entries;
+    }
+    List<IndexEntry> missing =
+        context.reads().getReferenceScans().listMissingEntries(blocks, query, key);
+    return Stream.concat(entries.stream(), missing.stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(IndexEntry::sequence))
+        .limit(limit)
         .toList();
   }
 

@@ -44,6 +44,7 @@ public final class ReadPool {
   private final BlockStore store;
   private final BlockCache cache;
   private final SegmentCache segmentCache;
+  private final CanonicalReferenceScans referenceScans;
   private final CorruptionListener corruptionListener;
   private final Map<ReadPriority, ReadLane<Read<?>>> lanes = new EnumMap<>(ReadPriority.class);
   private int runningCount;
@@ -54,6 +55,7 @@ public final class ReadPool {
     this.store = store;
     this.cache = new BlockCache(cacheBytes - cacheBytes / 4);
     this.segmentCache = new SegmentCache(cacheBytes / 4);
+    this.referenceScans = new CanonicalReferenceScans(loop);
     this.corruptionListener = corruptionListener;
     for (ReadPriority priority : ReadPriority.values()) {
       lanes.put(priority, new ReadLane<>());
@@ -100,6 +102,10 @@ public final class ReadPool {
 
   SegmentCache getSegmentCache() {
     return segmentCache;
+  }
+
+  CanonicalReferenceScans getReferenceScans() {
+    return referenceScans;
   }
 
   public void registerMetrics(Metrics metrics) {
@@ -196,6 +202,8 @@ public final class ReadPool {
         LOG.error("A stored block of zone {} holds invalid evidence: {}", zone, e.getMessage());
       } catch (CorruptDataException e) {
         // The index run has marked itself as damaged, which starts its rebuild.
+      } catch (CanonicalReferenceScans.UnfinishedScanException e) {
+        // The caller repeats the read.
       } catch (ArchiveUnavailableException e) {
         // A health check reports it.
       } catch (UncheckedIOException e) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rebuilds damaged index runs in the background, one at a time. Owned by the event loop. */
+/** Rebuilds damaged and outdated index runs in the background. Owned by the event loop. */
 final class IndexRepair {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRepair.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -46,6 +46,10 @@ final class IndexRepair {
   }
 
   private void scanNext(RunBuilder builder, RunScan scan, List<DecodedBlock> fetchedBlocks) {
+    if (!store.getIndex().needsRebuild(builder)) {
+      store.getIndex().cancelRebuild(builder);
+      return;
+    }
     var result =
         new Object() {
           RunScan.@Nullable Gap gap;
@@ -57,18 +61,29 @@ final class IndexRepair {
           try {
             scan.fillGap(fetchedBlocks);
             builder.writeDueParts();
-            result.gap = scan.scanNext();
+            builder.recordProgress(() -> scan.createBoundary().encode());
+            if (!builder.hasUnsavedProgress()) {
+              result.gap = scan.scanNext();
+            }
           } catch (ArchiveUnavailableException e) {
             result.isArchiveUnavailable = true;
           } catch (UncheckedIOException e) {
             LOG.error("Restarting the rebuild of an index file: {}", e.getMessage());
             result.hasFailed = true;
-            builder.discard();
           }
         },
         () -> {
           if (result.hasFailed) {
-            loop.schedule(RETRY_DELAY, store.getIndex()::cancelRebuild);
+            loop.schedule(RETRY_DELAY, () -> store.getIndex().cancelRebuild(builder));
+          } else if (builder.hasUnsavedProgress()) {
+            // The replacements that the parts rely on are durable before they are.
+            store
+                .getLog()
+                .flush(
+                    () -> {
+                      store.getIndex().saveRebuildProgress(builder);
+                      scanNext(builder, scan, List.of());
+                    });
           } else if (result.isArchiveUnavailable) {
             loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
           } else if (result.gap != null

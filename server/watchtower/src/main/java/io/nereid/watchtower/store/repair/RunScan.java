@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store.repair;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.LogCursor;
@@ -70,6 +71,26 @@ final class RunScan {
 
   boolean isComplete() {
     return hasReachedEnd && releases.isEmpty();
+  }
+
+  /** Returns the start boundary from which a new scan derives exactly the remaining records. */
+  IndexBoundary createBoundary() {
+    long unindexedPosition = Math.min(cursor.getPosition(), end.unindexedPosition());
+    List<LogNote.Released> heads = new ArrayList<>();
+    for (LogNote.Released head : end.heads()) {
+      ZoneProgress zone = zones.get(head.zone());
+      if (zone == null) {
+        heads.add(head);
+        continue;
+      }
+      // A scan uses only the heights of its start.
+      heads.add(new LogNote.Released(head.zone(), new BlockId(zone.indexedHeight, Hash.ZERO)));
+      for (StoredBlock stored : zone.unreleased.values()) {
+        unindexedPosition = Math.min(unindexedPosition, stored.position);
+      }
+    }
+    return new IndexBoundary(
+        Math.max(start.position(), cursor.getPosition()), unindexedPosition, heads);
   }
 
   /** Scans a few MiB, or up to a gap, which it returns. */

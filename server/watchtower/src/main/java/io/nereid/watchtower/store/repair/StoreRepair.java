@@ -55,7 +55,7 @@ public final class StoreRepair {
     this.archiveScrubber = new ArchiveScrubber(loop, context.store(), restorers);
     metrics.registerCounter(
         "nereid_watchtower_rebuilt_index_runs_total",
-        "Damaged index files that were rebuilt.",
+        "Damaged or outdated index files that were rebuilt.",
         context.store().getIndex()::getRebuiltCount);
     metrics.registerHealthCheck(
         HealthCheck.DATA_DAMAGED,
