@@ -8,7 +8,7 @@ load ended.
 **Cause.** A congested destination's window held one target latency of work, and the target follows the lowest latency of the term. At any higher latency the
 window shrank to its headroom, and the payments that it held back renewed the congestion.
 
-**Fix.** The window holds at least 1.5 times the latency that payments had without congestion: the median of the means of the last 9 such intervals. So it grows
+**Fix.** The window holds at least 1.5 times the latency that payments had without congestion: [a low quantile](bug-gradual-surge-widens-window.md) of recent such intervals. So it grows
 back to the earlier rate.
 
 **Test.** `DestinationWindowTest`. On real processes the merchant was back at 5,000 a second 4 s after the pause. That one run also had a leader change, which resets the lowest latency, so it is weak evidence.

@@ -26,7 +26,7 @@ final class DestinationWindow {
   private static final int MIN_WAITING_LIMIT = 256;
   private static final int MIN_IN_FLIGHT_HEADROOMS = 24;
 
-  private static final int TYPICAL_INTERVAL_COUNT = 9;
+  private static final int TYPICAL_INTERVAL_COUNT = 40;
 
   private final int headroom;
 
@@ -93,14 +93,14 @@ final class DestinationWindow {
     return Math.max((long) MIN_IN_FLIGHT_HEADROOMS * headroom, 3 * getFinalCount());
   }
 
-  /** A median, since the start of a congestion is among the intervals. */
+  /** The lower quartile, since a surge can raise the latency for seconds before it congests. */
   private void recordUncongestedLatency(long latencyNanos) {
     uncongestedLatencies.add(latencyNanos);
     if (uncongestedLatencies.size() > TYPICAL_INTERVAL_COUNT) {
       uncongestedLatencies.remove();
     }
     typicalLatencyNanos =
-        uncongestedLatencies.stream().sorted().toList().get((uncongestedLatencies.size() - 1) / 2);
+        uncongestedLatencies.stream().sorted().toList().get((uncongestedLatencies.size() - 1) / 4);
   }
 
   /**

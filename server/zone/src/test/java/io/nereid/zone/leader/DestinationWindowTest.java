@@ -41,6 +41,18 @@ class DestinationWindowTest {
     assertThat(window.getHotLimit()).isEqualTo(32 + 1_000 * 25 / INTERVAL_MILLIS);
   }
 
+  @Test
+  void staysShortWhenTheSurgeTakesSecondsToCongestTheZone() {
+    runIntervals(32, 100, 5);
+    runIntervals(12, 500, 40);
+    runIntervals(12, 1_000, 90);
+
+    window.recordCongestion();
+    runIntervals(1, 1_000, 90);
+
+    assertThat(window.getHotLimit()).isEqualTo(32 + 1_000 * 25 / INTERVAL_MILLIS);
+  }
+
   private void runIntervals(int intervalCount, long finalCount, long latencyMillis) {
     for (int interval = 0; interval < intervalCount; interval++) {
       for (long index = 0; index < finalCount; index++) {
