@@ -1,6 +1,7 @@
 package io.nereid.client;
 
 import java.time.Month;
+import java.time.format.TextStyle;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -33,6 +34,10 @@ final class LocalizedDates {
           .map(line -> List.of(line.split(" ", -1)))
           .collect(
               Collectors.toMap(names -> names.get(0), names -> names.subList(1, names.size())));
+
+  /** Languages whose month names are likelier to be dates than the labels of running numbers. */
+  private static final String COMMON_LANGUAGES =
+      "bg cs da de el en es et fi fr hr hu id it lt lv nb nl pl pt ro ru sk sl sr sv tr uk";
 
   private LocalizedDates() {}
 
@@ -70,6 +75,21 @@ final class LocalizedDates {
     String secondName = findMonthName(second);
     return DISTINCT_NAMES.getOrDefault(firstName, List.of()).contains(secondName)
         || DISTINCT_NAMES.getOrDefault(secondName, List.of()).contains(firstName);
+  }
+
+  /** Returns whether {@code word} is a month in a common language. The first call loads locales. */
+  static boolean isCommonMonthName(String word) {
+    for (Month month : MONTHS_BY_NAME.getOrDefault(word, Set.of())) {
+      for (String language : COMMON_LANGUAGES.split(" ", -1)) {
+        for (TextStyle style : TextStyle.values()) {
+          String name = month.getDisplayName(style, Locale.forLanguageTag(language));
+          if (word.length() > 1 && removePunctuation(name).equalsIgnoreCase(word)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private static String findMonthName(String text) {

@@ -27,7 +27,7 @@ public final class NearDuplicates {
   private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}'\"\\u2018-\\u201f]");
   private static final Pattern DASHES = Pattern.compile("\\p{Pd}+");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
-  private static final Pattern LABELLED_NUMBER = Pattern.compile("(\\p{L}+)[-/._ ]*\\d+");
+  private static final Pattern LABELLED_NUMBER = Pattern.compile("(\\p{L}+)([-/._ ]*)(\\d+)");
   private static final Pattern NUMBERED_LABEL = Pattern.compile("\\d+([-/._ ]*\\p{L}+)");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern PADDED_DIGIT = Pattern.compile("(?<!\\d)0\\d(?![\\d:])");
@@ -86,14 +86,21 @@ public final class NearDuplicates {
 
   /**
    * Many short words are a month in some language, so {@code PAY-1} and {@code ID-5} count as dates
-   * only beside a number, a full date, or a longer or shorter form of the word.
+   * only beside a number, a full date, a longer or shorter form of the word, or a month and year in
+   * another notation.
    */
   private static boolean areLabelledNumbers(String first, String second) {
     Matcher a = LABELLED_NUMBER.matcher(foldText(first));
     Matcher b = LABELLED_NUMBER.matcher(foldText(second));
-    return a.matches()
-        && b.matches()
-        && a.group(1).startsWith(b.group(1)) == b.group(1).startsWith(a.group(1));
+    if (!a.matches() || !b.matches()) {
+      return false;
+    }
+    boolean isYearShortened = (a.group(3).length() == 4) != (b.group(3).length() == 4);
+    return a.group(1).startsWith(b.group(1)) == b.group(1).startsWith(a.group(1))
+        && !(isYearShortened
+            && (!a.group(2).equals(b.group(2))
+                || LocalizedDates.isCommonMonthName(a.group(1))
+                || LocalizedDates.isCommonMonthName(b.group(1))));
   }
 
   /**

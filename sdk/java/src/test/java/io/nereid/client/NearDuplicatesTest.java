@@ -49,6 +49,12 @@ class NearDuplicatesTest {
         "2027-01-05           | January 5, 2027      | true",
         "2027-01-05 10:30     | 5 sty 2027 10:30     | true",
         "stycze\u0144 2027    | sty-27               | true",
+        "maj 2027             | maj-27               | true",
+        "maj-2027             | maj-27               | true",
+        "maart 2027           | mrt-27               | true",
+        "2027-03              | Mrz 27               | true",
+        "M\u00e4rz 2027       | Mrz 27               | true",
+        "PAY 1                | ID-1                 | false",
         "PAY-1                | PAY-2001             | false",
         "1-PAY                | 1901-PAY             | false",
         "5-sty                | 05-sty               | true",
@@ -134,6 +140,26 @@ class NearDuplicatesTest {
         }
       }
     }
+  }
+
+  @Test
+  void recognizesAMonthAndYearThatASpreadsheetHasAbbreviated() {
+    Set<String> missedPairs = new HashSet<>();
+    for (Locale locale : Locale.getAvailableLocales()) {
+      for (Month month : Month.values()) {
+        LocalDate date = LocalDate.of(2032, month, 1);
+        String original = DateTimeFormatter.ofPattern("LLLL yyyy", locale).format(date);
+        String rewritten = DateTimeFormatter.ofPattern("LLL-yy", locale).format(date);
+        if (original.matches("\\p{L}+ 2032")
+            && rewritten.matches("\\p{L}+\\.?-32")
+            && !NearDuplicates.isNearDuplicate(original, rewritten)) {
+          missedPairs.add(original + " and " + rewritten);
+        }
+      }
+    }
+
+    // Another language uses both names of these for different months.
+    assertThat(missedPairs).isSubsetOf("Nyakanga 2032 and nya.-32", "Nyakanga 2032 and Nze.-32");
   }
 
   @Test
