@@ -108,6 +108,7 @@ final class GatewayListeners implements HttpListeners {
       (servesStreams ? streamServers : apiServers)
           .add(new NettyHttpServer(loop, router, limits, tls, connectionCount, streamSlots));
     }
+    NettyHttpServer.shareIdleConnections(listServers());
     coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
   }
 
@@ -172,9 +173,12 @@ final class GatewayListeners implements HttpListeners {
         Runtime.getRuntime().availableProcessors() / neighborCount, 2, MAX_DEFAULT_LOOPS);
   }
 
+  private List<NettyHttpServer> listServers() {
+    return Stream.concat(apiServers.stream(), streamServers.stream()).toList();
+  }
+
   private void registerMetrics(Metrics metrics) {
-    NettyHttpServer.registerMetrics(
-        metrics, Stream.concat(apiServers.stream(), streamServers.stream()).toList());
+    NettyHttpServer.registerMetrics(metrics, listServers());
     metrics.registerGauge(
         "nereid_gateway_certificate_expiry_time_seconds",
         "Unix time at which the certificate that wallets see expires.",

@@ -31,6 +31,9 @@ public final class NettyHttpServer {
   /** A connection that has been idle for less is probably between two requests of one visit. */
   private static final Duration MIN_EVICTION_IDLE_TIME = Duration.ofSeconds(2);
 
+  /** Bounds the descriptors beyond the limit while another loop has yet to close its own. */
+  private static final int MAX_PENDING_EVICTIONS = 64;
+
   private final NettyEventLoop loop;
   private final Router router;
   private final HttpLimits limits;
@@ -42,6 +45,12 @@ public final class NettyHttpServer {
   private final Set<HttpServerConnection> connections = new HashSet<>();
   private final LinkedHashSet<HttpServerConnection> idleConnections = new LinkedHashSet<>();
   private final long[] responsesByStatusClass = new long[6];
+
+  /** The connections that other loops may still evict, as of the last sweep. */
+  private final AtomicInteger evictableCount = new AtomicInteger();
+
+  private final Semaphore evictionSlots = new Semaphore(MAX_PENDING_EVICTIONS);
+  private volatile List<NettyHttpServer> siblings = List.of();
   private long bufferedBodyBytes;
   private long droppedConnections;
   private long handlerFailures;
@@ -92,6 +101,14 @@ public final class NettyHttpServer {
     this.tls = tls;
     this.scheduler = new InputScheduler(loop);
     loop.execute(() -> loop.scheduleRepeating(SWEEP_PERIOD, this::closeSlowConnections));
+  }
+
+  /**
+   * Lets each of {@code servers}, which share a connection count, close the others' idle
+   * connections. Must be called before they listen.
+   */
+  public static void shareIdleConnections(List<NettyHttpServer> servers) {
+    servers.forEach(server -> server.siblings = List.copyOf(servers));
   }
 
   /** Accepts connections until the loop closes. Must be called from outside the event loop. */
@@ -163,17 +180,7 @@ public final class NettyHttpServer {
 
   /** Refuses before the handshake, which costs most, so that admitted clients can finish. */
   private void acceptUnlessFull(Channel channel) {
-    boolean wouldEvictActiveClient =
-        connectionCount.get() >= limits.maxConnections()
-            && !idleConnections.isEmpty()
-            && loop.nanoTime() - idleConnections.getFirst().getWaitingSince()
-                < MIN_EVICTION_IDLE_TIME.toNanos();
-    if (wouldEvictActiveClient) {
-      droppedConnections++;
-      channel.close();
-    } else {
-      accept(channel);
-    }
+    accept(channel, connection -> connection.start(tls), false);
   }
 
   private void accept(Channel channel) {
@@ -182,19 +189,56 @@ public final class NettyHttpServer {
 
   /** An HTTP/2 stream counts as a connection that carries one request. */
   void accept(Channel channel, Consumer<HttpServerConnection> starter) {
-    if (connectionCount.get() >= limits.maxConnections()) {
-      if (idleConnections.isEmpty()) {
-        droppedConnections++;
-        channel.close();
-        return;
-      }
-      dropConnection(idleConnections.getFirst());
+    accept(channel, starter, true);
+  }
+
+  private void accept(
+      Channel channel, Consumer<HttpServerConnection> starter, boolean mayEvictRecent) {
+    if (connectionCount.get() >= limits.maxConnections() && !evictConnection(mayEvictRecent)) {
+      droppedConnections++;
+      channel.close();
+      return;
     }
     HttpServerConnection connection = new HttpServerConnection(this, loop, channel, scheduler);
     connectionCount.incrementAndGet();
     connections.add(connection);
     idleConnections.add(connection);
     starter.accept(connection);
+  }
+
+  /** Closes a connection of any loop that has been idle for long, or else a recent one of this. */
+  private boolean evictConnection(boolean mayEvictRecent) {
+    boolean hasEvictable = !idleConnections.isEmpty() && isEvictable(idleConnections.getFirst());
+    if (!hasEvictable && siblings.stream().anyMatch(it -> it != this && it.requestEviction())) {
+      return true;
+    }
+    return (hasEvictable || mayEvictRecent) && dropLongestIdle();
+  }
+
+  /** Runs on another server's loop. */
+  private boolean requestEviction() {
+    if (evictableCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0
+        || !evictionSlots.tryAcquire()) {
+      return false;
+    }
+    loop.execute(
+        () -> {
+          dropLongestIdle();
+          evictionSlots.release();
+        });
+    return true;
+  }
+
+  private boolean dropLongestIdle() {
+    if (idleConnections.isEmpty()) {
+      return false;
+    }
+    dropConnection(idleConnections.getFirst());
+    return true;
+  }
+
+  private boolean isEvictable(HttpServerConnection idle) {
+    return loop.nanoTime() - idle.getWaitingSince() >= MIN_EVICTION_IDLE_TIME.toNanos();
   }
 
   private void closeSlowConnections() {
@@ -205,6 +249,9 @@ public final class NettyHttpServer {
       }
     }
     closeStalledUploads(now);
+    if (!siblings.isEmpty()) {
+      evictableCount.set((int) idleConnections.stream().takeWhile(this::isEvictable).count());
+    }
   }
 
   /**

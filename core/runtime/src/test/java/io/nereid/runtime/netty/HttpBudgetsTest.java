@@ -19,8 +19,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,38 @@ class HttpBudgetsTest {
 
     assertThat(disconnect.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
     waitUntil(() -> loop.call(exchanges.getLast()::tryReserveStreamSlot));
+  }
+
+  @Test
+  void closesAnIdleConnectionOfAnotherLoopToAdmitANewOne() throws Exception {
+    Router router = new Router();
+    router.setFallback((exchange, _) -> exchange.respond(200, Map.of(), new byte[0]));
+    HttpLimits limits = new HttpLimits(MAX_CONNECTIONS, 1 << 20, TIMEOUT, TIMEOUT, TIMEOUT);
+    AtomicInteger connectionCount = new AtomicInteger();
+    List<NettyHttpServer> servers =
+        Stream.of(loop, fixture.startLoop())
+            .map(it -> new NettyHttpServer(it, router, limits, null, connectionCount))
+            .toList();
+    NettyHttpServer.shareIdleConnections(servers);
+    address = servers.getFirst().listen(ANY_PORT);
+    while (sockets.size() < MAX_CONNECTIONS) {
+      assertThat(readStatus(send(createRequest("GET", 0)))).isEqualTo(200);
+    }
+
+    address = servers.getLast().listen(ANY_PORT);
+    waitUntil(() -> isAnswered(createRequest("GET", 0)));
+
+    assertThat(new String(sockets.getFirst().getInputStream().readAllBytes(), UTF_8))
+        .endsWith("\r\n\r\n");
+    waitUntil(() -> connectionCount.get() == MAX_CONNECTIONS);
+  }
+
+  private boolean isAnswered(String request) {
+    try {
+      return readStatus(send(request)) == 200;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static String repeatField(String format, int count) {
