@@ -182,6 +182,21 @@ class AuditTest {
   }
 
   @Test
+  void watchtowerWithoutTheLedgerDeniesNoEpoch() {
+    simulation
+        .getNetwork()
+        .partition(
+            List.of(simulation.getHost(NodeId.ofWatchtower(0))),
+            List.of(simulation.getHost(NodeId.LEDGER)));
+    simulation.runFor(Duration.ofSeconds(3));
+    long epoch = ledger.verifyNextCut(1).epoch();
+
+    assertThat(ledger.requestAudit(0, Map.of("epoch", "" + epoch)).status()).isEqualTo(503);
+    assertThat(ledger.requestAudit(1, Map.of("epoch", "" + epoch)).status()).isEqualTo(200);
+    assertThat(ledger.requestAudit(1, Map.of("epoch", "" + (epoch + 100))).status()).isEqualTo(404);
+  }
+
+  @Test
   void watchtowerWithoutTheLedgerLeavesTheAuditToTheOthers() {
     ledger.verifyNextCut(0);
     simulation

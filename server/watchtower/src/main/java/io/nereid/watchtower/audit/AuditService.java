@@ -131,6 +131,18 @@ public final class AuditService {
 
   /** Replies with the cut of {@code epoch}. */
   public void readEpoch(long epoch, Reply<AuditProof> reply) {
+    if (epoch < getLedgerHeight()) {
+      sendEpoch(epoch, reply);
+    } else {
+      // This node's head may be old, so only the ledger can deny the epoch.
+      this.<LedgerHead>callLedger(
+          ledger::fetchFreshHead,
+          _ -> sendEpoch(epoch, reply),
+          () -> reply.fail(createUnavailable(List.of("the ledger is unreachable"))));
+    }
+  }
+
+  private void sendEpoch(long epoch, Reply<AuditProof> reply) {
     if (epoch >= getLedgerHeight()) {
       reply.fail(
           ApiError.of(
