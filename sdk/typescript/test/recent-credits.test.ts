@@ -8,6 +8,7 @@ import type { Network } from '../src/client/network.js';
 import { CreditRecord, MemoryStore, StoreError, type WalletStore } from '../src/index.js';
 import { FileStore } from '../src/node/index.js';
 import { formatEvidenceFile, parseEvidenceFile } from '../src/wallet/evidence-file.js';
+import { ChannelExit } from '../src/wallet/exit.js';
 import { WalletState } from '../src/wallet/wallet-state.js';
 import { vectors } from './support/fixtures.js';
 
@@ -113,4 +114,43 @@ test('a missing segment becomes a gap, and the other credits are exported', asyn
 
   assert.deepEqual(await listExportedSequences(state), listSequences(1001, 2100));
   assert.deepEqual(state.getCredits().findLastGap(), { from: 1n, to: 1000n });
+});
+
+test('a damaged segment becomes a gap, and its file stays', async (context) => {
+  const { directory, store } = await openDirectory(context);
+  const state = await openState(store);
+  await addCredits(state, 1, 2100);
+  await store.segments.save(0, `\0${await store.segments.load(0)}`);
+
+  assert.deepEqual(await listExportedSequences(state), listSequences(1001, 2100));
+  assert.deepEqual(state.getCredits().findLastGap(), { from: 1n, to: 1000n });
+  await state.save();
+  assert.deepEqual(await listSegmentFiles(directory), ['credits-0.json', 'credits-1.json']);
+});
+
+test('a refresh for an export reads the credits of a missing segment again', async (context) => {
+  const { store } = await openDirectory(context);
+  const state = await openState(store);
+  await addCredits(state, 1, 2100);
+  await store.segments.delete(0);
+  const getPage = async ({ from, limit }: { from: bigint; limit: number }) => {
+    const entries = listSequences(Number(from), Number(from) + limit - 1).map(createCredit);
+    await state.acceptEntries([], entries);
+    return { entries };
+  };
+  const exit = new ChannelExit({
+    network: {
+      timeoutMillis: 1000,
+      runCall: (_: unknown, call: (signal: AbortSignal) => unknown) => call(new AbortController().signal),
+      getZone: () => ({}),
+      fetchHead: () => Promise.resolve(),
+    },
+    channel: { getEvidence: () => Promise.resolve(), credits: { getPage } },
+    keyChannels: { listStaleChannels: () => [] },
+    state,
+  } as unknown as ConstructorParameters<typeof ChannelExit>[0]);
+
+  await exit.refreshEvidence({});
+
+  assert.deepEqual(await listExportedSequences(state), listSequences(1, 2100));
 });

@@ -1,8 +1,8 @@
 import { list, parseJson, struct } from '../encoding/codec.js';
 import { u32, u64 } from '../encoding/primitives.js';
-import { prefixField } from '../errors.js';
+import { InputError } from '../errors.js';
 import { CreditRecord } from '../protocol/channel-types.js';
-import { createRange, RecentCredits } from './recent-credits.js';
+import { createRange, type CreditSegment, RecentCredits } from './recent-credits.js';
 import type { WalletStore } from './store.js';
 
 export const StoredSegment = struct({ index: u32, from: u64, to: u64, firstHeight: u64 });
@@ -46,27 +46,37 @@ export class CreditSegments {
     }
   }
 
-  /** Returns a copy of the credits with all of them in memory. A missing segment becomes a gap. */
+  /** Turns each missing or damaged segment into a gap, which a server can fill. */
+  async removeUnusable(): Promise<void> {
+    for (const segment of this.credits.segments) await this.#loadSegment(segment);
+  }
+
+  /** Returns a copy of the credits with all of them in memory, except those of unusable segments. */
   async loadCredits(): Promise<RecentCredits> {
     const { records, segments, booksHeight } = this.credits;
     const parts = [records];
-    for (const segment of segments) {
-      const credits = await this.#loadSegment(segment.index);
-      if (credits[0] && createRange(credits[0]).from === segment.from) parts.push(credits);
-      else this.credits.segments = this.credits.segments.filter((other) => other !== segment);
-    }
+    for (const segment of segments) parts.push(await this.#loadSegment(segment));
     const copy = new RecentCredits();
     copy.raiseBooksHeight(booksHeight);
     copy.addRecords(parts.flat());
     return copy;
   }
 
-  async #loadSegment(index: number): Promise<readonly CreditRecord[]> {
-    const content = await this.store.segments?.load(index);
-    try {
-      return content === undefined ? [] : parseJson(SegmentContent, content).credits;
-    } catch (error) {
-      throw prefixField(error, `store.segments.${index}`);
-    }
+  async #loadSegment(segment: CreditSegment): Promise<readonly CreditRecord[]> {
+    const credits = parseSegment(await this.store.segments?.load(segment.index));
+    if (credits[0] && createRange(credits[0]).from === segment.from) return credits;
+    this.credits.segments = this.credits.segments.filter((other) => other !== segment);
+    // A damaged segment may be the last copy of its other credits, so only a new one replaces it.
+    this.#usedIndices.delete(segment.index);
+    return [];
+  }
+}
+
+function parseSegment(content: string | undefined): readonly CreditRecord[] {
+  try {
+    return content === undefined ? [] : parseJson(SegmentContent, content).credits;
+  } catch (error) {
+    if (error instanceof InputError) return [];
+    throw error;
   }
 }

@@ -36,6 +36,7 @@ export class ChannelExit {
     const { network, state } = this.parts;
     return network.runCall(options, async (signal) => {
       const source = await this.#refreshLatestEvidence({ ...options, signal });
+      await state.removeUnusableSegments();
       await Promise.all([
         source && fetchMissingCredits(network, state, source, signal),
         this.#resolveAttempts(source, signal).then(() => checkUnpaidWithdrawals(network, state, signal)),

@@ -155,10 +155,19 @@ export class WalletState implements ChannelObserver {
 
   /** Like `getCredits`, but returns a copy that has the credits of the store's segments in memory. */
   loadCredits(): Promise<RecentCredits> {
+    return this.#readSegments(() => this.#segments.loadCredits());
+  }
+
+  /** Turns each missing or damaged segment of the store into a gap of `getCredits`. */
+  removeUnusableSegments(): Promise<void> {
+    return this.#readSegments(() => this.#segments.removeUnusable());
+  }
+
+  #readSegments<T>(read: () => Promise<T>): Promise<T> {
     this.getCredits();
-    const credits = this.#lastWrite.then(() => this.#segments.loadCredits());
-    this.#lastWrite = credits.catch(() => undefined).then(() => undefined);
-    return credits;
+    const result = this.#lastWrite.then(read);
+    this.#lastWrite = result.catch(() => undefined).then(() => undefined);
+    return result;
   }
 
   listPendingRecords(): StateRecord[] {
