@@ -78,7 +78,7 @@ export class Attempts {
       this.lostTransferExpiry = undefined;
     for (const attempt of this.list()) {
       const isExpired = zoneTime > attempt.terms.expiresAt + ZONE_TIME_LEAD_MILLIS;
-      if (isExpired && sequence < attempt.terms.sequence) this.abandon(attempt);
+      if ((exiting || isExpired) && sequence < attempt.terms.sequence) this.abandon(attempt);
     }
   }
 

@@ -80,12 +80,13 @@ public final class OrphanedTransfers {
     removeWithSuccessors(terms -> terms.priorStateHash().equals(abandoned.nextStateHash()));
   }
 
-  /** Removes those that {@code view} shows to have expired without the zone's signature. */
+  /** Removes the unsigned ones that {@code view} shows to have expired, or to follow an exit. */
   public void removeExpired(ChannelView view) {
     dateLostTransfers(view);
     removeWithSuccessors(
         terms ->
-            terms.sequence() > view.sequence() && view.computeMinBlockTime() > terms.expiresAt());
+            terms.sequence() > view.sequence()
+                && (view.exiting() || view.computeMinBlockTime() > terms.expiresAt()));
   }
 
   /** Removes those beyond {@code lastSequence}, at which the chain has ended for good. */

@@ -253,7 +253,9 @@ final class HealedPhase {
         Duration deadline =
             wallet.isPending(payment) && wallets.isExiting(zone)
                 ? deliveryDeadlines.getOrDefault(zone, getSettlementDeadline())
-                : wallet.isNotSent(payment) ? unsentDeadline : PROGRESS_BOUND;
+                : wallet.isNotSent(payment)
+                    ? unsentDeadline
+                    : getSignedDeadline(wallet, payment, unsentDeadline);
         problems.add(new Problem(payment + " has no verdict", deadline));
       }
       if (!tryPayment(wallet)) {
@@ -278,6 +280,14 @@ final class HealedPhase {
       }
     }
     return deadline;
+  }
+
+  /** A payment that was rightly not sent until late needs a moment for its verdict. */
+  private Duration getSignedDeadline(
+      HonestWallet wallet, Payment payment, Duration unsentDeadline) {
+    Duration afterWait = wallet.getLastUnsentTime(payment).minus(healTime).plus(DELIVERY_BOUND);
+    return Collections.max(
+        List.of(PROGRESS_BOUND, Collections.min(List.of(afterWait, unsentDeadline))));
   }
 
   /** Returns whether the wallet has paid another zone, or has been refused for a lasting reason. */

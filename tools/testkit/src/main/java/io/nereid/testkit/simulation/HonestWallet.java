@@ -18,6 +18,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,7 @@ final class HonestWallet {
   /** The open payments whose last call ended as not sent. */
   private final Set<Payment> unsentPayments = new HashSet<>();
 
+  private final Map<Payment, Duration> lastUnsentTimes = new HashMap<>();
   private final Map<Payment, PaymentResult> verdicts = new LinkedHashMap<>();
 
   private @Nullable AsyncWallet wallet;
@@ -86,6 +88,11 @@ final class HonestWallet {
 
   boolean isNotSent(Payment payment) {
     return unsentPayments.contains(payment);
+  }
+
+  /** Returns the simulated time at which a call last ended as not sent, or zero. */
+  Duration getLastUnsentTime(Payment payment) {
+    return lastUnsentTimes.getOrDefault(payment, Duration.ZERO);
   }
 
   boolean isExiting() {
@@ -198,6 +205,7 @@ final class HonestWallet {
         result -> {
           if (result.status() == Status.NOT_SENT) {
             unsentPayments.add(payment);
+            lastUnsentTimes.put(payment, context.getSimulation().getElapsedTime());
           } else {
             unsentPayments.remove(payment);
           }
