@@ -105,6 +105,30 @@ class ConnectivityHealthTest {
   }
 
   @Test
+  void followerThatMissesAnotherZonesLeaderKeepsItsPeersRunning() {
+    NodeId leader = cluster.waitForLeader(0);
+    Host follower = cluster.listReplicas(0).get((leader.index() + 1) % 3);
+    simulation
+        .getNetwork()
+        .partition(List.of(follower), List.of(simulation.getHost(cluster.waitForLeader(1))));
+
+    assertThat(listChecks()).containsExactly(follower.getNodeId() + " disconnected");
+    assertThat(listUnstoppableProcesses()).hasSize(2).contains(leader.toString());
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
+  void replicaThatMissesAWholeZoneIsTheOnlyProblem() {
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    simulation.getNetwork().partition(List.of(leader), cluster.listReplicas(1));
+
+    assertThat(listChecks())
+        .filteredOn(check -> check.endsWith("disconnected"))
+        .containsExactly(leader.getNodeId() + " disconnected");
+  }
+
+  @Test
   void isolatedLeaderIsReportedWithinTwelveSeconds() {
     Host leader = simulation.getHost(cluster.waitForLeader(0));
     List<Host> others =

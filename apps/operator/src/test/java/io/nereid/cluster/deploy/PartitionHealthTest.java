@@ -39,6 +39,7 @@ class PartitionHealthTest {
     FOLLOWER,
     REPLICAS,
     OTHER_ZONE_LEADER,
+    OTHER_ZONE_FOLLOWER,
     OTHER_ZONE_REPLICAS,
     WATCHTOWER,
     OTHER_TWO_WATCHTOWERS
@@ -90,8 +91,9 @@ class PartitionHealthTest {
             List.of(node.toString()),
             process -> {
               operator.stopProcess(process);
-              // The next leader may lack the route to the other zone, which status then reports.
               assertThat(tryPayment(0, 0)).as("a payment without %s", process).isTrue();
+              assertThat(tryPayment(0, 1)).as("a payment to zone 1 without %s", process).isTrue();
+              assertThat(tryPayment(1, 0)).as("a payment from zone 1 without %s", process).isTrue();
               operator.startNode(node);
             },
             TIMEOUT);
@@ -119,6 +121,8 @@ class PartitionHealthTest {
       case FOLLOWER -> List.of(cluster.listReplicas(0).get((leader.index() + 1) % 3));
       case REPLICAS -> cluster.listReplicas(0);
       case OTHER_ZONE_LEADER -> List.of(simulation.getHost(cluster.waitForLeader(1)));
+      case OTHER_ZONE_FOLLOWER ->
+          List.of(cluster.listReplicas(1).get((cluster.waitForLeader(1).index() + 1) % 3));
       case OTHER_ZONE_REPLICAS -> cluster.listReplicas(1);
       case WATCHTOWER -> cluster.listWatchtowers(0).subList(0, 1);
       case OTHER_TWO_WATCHTOWERS -> cluster.listWatchtowers(0).subList(1, 3);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param reportingPeerCount the other replicas that it has heard from in the last 5 s
  * @param quorumWatchtowers on a leader, the watchtowers that answer it and of which any two release
  *     a block
+ * @param silentReplicas the replicas of other groups that it has not heard from in the last 5 s
  */
 public record ReplicaStatus(
     String node,
@@ -33,4 +34,5 @@ public record ReplicaStatus(
     long pendingTransfers,
     Int128 titlesTotal,
     @Nullable Integer reportingPeerCount,
-    @Nullable List<String> quorumWatchtowers) {}
+    @Nullable List<String> quorumWatchtowers,
+    @Nullable List<String> silentReplicas) {}

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class ConnectivityRules {
     }
     List<Problem> problems = new ArrayList<>();
     replicasByZone.values().forEach(replicas -> checkReplicas(replicas, problems));
+    problems.addAll(listRouteProblems(nodes, problems));
     for (NodeStatus node : nodes) {
       node.findStatus(NodeId.Role.GATEWAY, JsonNode.class)
           .ifPresent(status -> checkGateway(node.name(), status, leaders, problems));
@@ -51,6 +53,19 @@ final class ConnectivityRules {
           .forEach(leader -> checkWatchtower(node.name(), leader, problems));
     }
     return problems;
+  }
+
+  /** Returns the replicas that report one of {@code peers}, of another zone, as silent. */
+  static List<NodeId> listReplicasThatMiss(Set<NodeId> peers, List<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(
+            node ->
+                node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class)
+                    .map(ReplicaStatus::silentReplicas)
+                    .filter(names -> names.stream().map(NodeId::parse).anyMatch(peers::contains))
+                    .isPresent())
+        .map(NodeStatus::name)
+        .toList();
   }
 
   /** An isolated replica lowers its peers' counts too, so only the lowest count is a problem. */
@@ -70,6 +85,27 @@ final class ConnectivityRules {
             out.add(createProblem(node, status.zone(), message));
           }
         });
+  }
+
+  /** Blames one end of each broken route between zones, unless an end has another problem. */
+  private static List<Problem> listRouteProblems(List<NodeStatus> nodes, List<Problem> known) {
+    Map<NodeId, ReplicaStatus> replicas = new LinkedHashMap<>();
+    for (NodeStatus node : nodes) {
+      node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class)
+          .filter(status -> status.silentReplicas() != null)
+          .ifPresent(status -> replicas.put(node.name(), status));
+    }
+    known.forEach(problem -> replicas.remove(problem.node()));
+    List<Problem> problems = new ArrayList<>();
+    BrokenRoutes.assignToReplicas(replicas)
+        .forEach(
+            (node, peers) ->
+                problems.add(
+                    createProblem(
+                        node,
+                        node.zone(),
+                        "has no route to or from " + peers + ", which it needs as a leader")));
+    return problems;
   }
 
   private static void checkGateway(

@@ -148,6 +148,7 @@ public final class HealthRules {
         Stream.ofNullable(problem.zone()).map(NodeId::listReplicas).forEach(suspects::addAll);
       }
     }
+    suspects.addAll(ConnectivityRules.listReplicasThatMiss(suspects, nodes));
     return suspects;
   }
 

@@ -129,6 +129,7 @@ final class StatusApi {
           0,
           Int128.ZERO,
           null,
+          null,
           null);
     }
     ZoneState state = machine.getState();
@@ -154,6 +155,7 @@ final class StatusApi {
         replica.getLog().countReportingPeers(),
         leader == null
             ? null
-            : leader.listQuorumWatchtowers().stream().map(NodeId::toString).toList());
+            : leader.listQuorumWatchtowers().stream().map(NodeId::toString).toList(),
+        context.routes().listSilentReplicas().stream().map(NodeId::toString).toList());
   }
 }

@@ -24,7 +24,8 @@ public record ZoneContext(
     WatchtowerClient watchtowers,
     ZoneMetrics metrics,
     Map<Integer, NodeId> peerLeaders,
-    Set<NodeId> gateways) {
+    Set<NodeId> gateways,
+    RouteMonitor routes) {
   public int getZone() {
     return env.network().getLocalNode().zone();
   }

@@ -10,6 +10,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.LabeledMetrics;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
 import io.nereid.zone.leader.ZoneOptions;
@@ -44,6 +45,7 @@ public record GroupContext(
     Map<Integer, NodeId> peerLeaders = new HashMap<>();
     Set<NodeId> gateways = new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY));
     ReleaseJournal journal = new ReleaseJournal(env, genesis.computeNetworkId(), topology);
+    RouteMonitor routes = new RouteMonitor(env, topology);
     List<ZoneContext> contexts = new ArrayList<>();
     for (int zone : zones) {
       Environment zoneEnv = zones.size() == 1 ? env : createZoneEnvironment(env, zone);
@@ -57,7 +59,8 @@ public record GroupContext(
               new WatchtowerClient(zoneEnv, topology, journal),
               new ZoneMetrics(zoneEnv.metrics()),
               peerLeaders,
-              gateways));
+              gateways,
+              routes));
     }
     Map<Integer, WatchtowerClient> clients = new TreeMap<>();
     contexts.forEach(context -> clients.put(context.getZone(), context.watchtowers()));
