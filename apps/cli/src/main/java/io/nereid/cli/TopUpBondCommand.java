@@ -41,7 +41,7 @@ final class TopUpBondCommand implements Callable<Integer> {
       names = "--nonce",
       paramLabel = "HEX",
       description =
-          "Makes the top-up happen once. Default: that of an interrupted run, or a new one.")
+          "Makes this zone's top-up happen once. Default: that of an interrupted run, or a new one.")
   @Nullable String nonceText;
 
   @Mixin BondSource source;
@@ -64,7 +64,13 @@ final class TopUpBondCommand implements Callable<Integer> {
       Optional<Hash> earlierNonce =
           Optional.ofNullable(nonceText).map(Hash::parse).or(() -> findRecentNonce(record));
       // An earlier run may have moved the money already.
-      if (earlierNonce.isEmpty()) {
+      boolean needsBalance =
+          earlierNonce.isEmpty()
+              || (sourceKey != null
+                  && !connection.await(
+                      () ->
+                          operator.isTopUpFunded(sourceKey, amount, earlierNonce.get(), timeout)));
+      if (needsBalance) {
         source.requireBalance(connection, amount, timeout);
       }
       if (options.isDryRun) {
@@ -74,7 +80,7 @@ final class TopUpBondCommand implements Callable<Integer> {
                 + zone
                 + " by "
                 + amounts.format(amount)
-                + (earlierNonce.isEmpty()
+                + (needsBalance
                     ? ""
                     : ", if its nonce is unused and the balance, which was not checked, suffices"));
       }
@@ -82,7 +88,7 @@ final class TopUpBondCommand implements Callable<Integer> {
       record.recordStart(nonce);
       output.printProgress("The nonce is " + nonce + ". If this run is interrupted, repeat it.");
       if (sourceKey != null) {
-        connection.await(() -> operator.fundAccount(sourceKey, amount, nonce, timeout));
+        connection.await(() -> operator.fundTopUp(sourceKey, amount, nonce, timeout));
       }
       Int128 bond = connection.await(() -> operator.topUpBond(amount, nonce, timeout)).bond();
       output.printResult(

@@ -74,6 +74,12 @@ class DryRunIT {
             assertThat(runOperator(0, command, arguments, "--dry-run").path("dry_run").asBoolean())
                 .as(command)
                 .isTrue());
+    List<String> topUp = List.of("--zone=0", "--nonce=" + "1".repeat(64), "90000000000000000.00");
+    assertThat(runOperator(0, "top-up-bond", topUp, "--dry-run").toString())
+        .contains("the balance, which was not checked");
+    assertThat(
+            runOperator(1, "top-up-bond", topUp, "--dry-run", "--fund-from=" + treasury).toString())
+        .contains("but the ledger account of");
     Files.writeString(rows, "recipient,amount\n" + recipient + ",90000000000000000.00");
     assertThat(runOperator(1, "fund", argumentsByCommand.get("fund")).toString())
         .contains("This run deposited nothing");

@@ -11,6 +11,7 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
@@ -91,12 +92,51 @@ public final class ZoneOperator {
    */
   public CompletableFuture<?> fundAccount(
       SigningKey sourceKey, long amount, Hash nonce, Duration timeout) {
-    Address account = Address.ofLedgerAccount(operatorKey.getPublicKey());
-    DepositOrder order =
-        new DepositOrder(network.getNetworkId(), sourceKey.getPublicKey(), account, amount, nonce);
+    DepositOrder order = createFundingOrder(sourceKey, amount, nonce);
     return executeClaim(
         height -> order.signExpiring(sourceKey, height),
         Deadline.after(network.getLoop(), timeout));
+  }
+
+  /** Like {@link #fundAccount}, once for this zone's top-up with {@code nonce}. */
+  public CompletableFuture<?> fundTopUp(
+      SigningKey sourceKey, long amount, Hash nonce, Duration timeout) {
+    return isTopUpFunded(sourceKey, amount, nonce, timeout)
+        .thenCompose(
+            isFunded ->
+                isFunded
+                    ? CompletableFuture.<Void>completedFuture(null)
+                    : fundAccount(sourceKey, amount, deriveFundingNonce(nonce), timeout)
+                        .thenRun(() -> {}));
+  }
+
+  /** Also finds an earlier release's funding, which had {@code nonce} itself. */
+  public CompletableFuture<Boolean> isTopUpFunded(
+      SigningKey sourceKey, long amount, Hash nonce, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    return hasDeposit(createFundingOrder(sourceKey, amount, nonce), deadline)
+        .thenCombine(
+            hasDeposit(createFundingOrder(sourceKey, amount, deriveFundingNonce(nonce)), deadline),
+            Boolean::logicalOr);
+  }
+
+  private CompletableFuture<Boolean> hasDeposit(DepositOrder order, Deadline deadline) {
+    return callLedger(
+            timeout -> ledger.findDeposit(order.computeId(), timeout),
+            INITIAL_ATTEMPT_TIMEOUT,
+            deadline)
+        .thenApply(Optional::isPresent);
+  }
+
+  /** A deposit's id names no zone, unlike a top-up's. */
+  private Hash deriveFundingNonce(Hash nonce) {
+    return Domain.hashUntagged(out -> nonce.writeTo(out).writeInt(zone));
+  }
+
+  private DepositOrder createFundingOrder(SigningKey sourceKey, long amount, Hash nonce) {
+    Address account = Address.ofLedgerAccount(operatorKey.getPublicKey());
+    return new DepositOrder(
+        network.getNetworkId(), sourceKey.getPublicKey(), account, amount, nonce);
   }
 
   /** Adds {@code amount} to the bond, once per {@code nonce}, from the operator's account. */

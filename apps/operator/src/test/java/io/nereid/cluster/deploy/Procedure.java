@@ -103,7 +103,7 @@ record Procedure(Runnable prepare, Runnable execute, Consumer<LedgerHead> verify
           () -> {
             ZoneOperator orders = createOperator(ZONE);
             SigningKey source = cluster.getTreasuryKey();
-            operator.await(() -> orders.fundAccount(source, AMOUNT, Hash.ZERO, TIMEOUT));
+            operator.await(() -> orders.fundTopUp(source, AMOUNT, Hash.ZERO, TIMEOUT));
             operator.await(() -> orders.topUpBond(AMOUNT, Hash.ZERO, TIMEOUT));
           },
           head ->

@@ -481,6 +481,38 @@ class ZoneOperatorTest {
   }
 
   @Test
+  void repeatsNoFundingOfATopUpThatAnEarlierReleaseBegan() {
+    SigningKey source = cluster.getTreasuryKey();
+    cluster.await(operator.fundAccount(source, 700, Hash.ZERO, TIMEOUT));
+    long balance = readLedgerBalance(source);
+
+    cluster.await(operator.fundTopUp(source, 700, Hash.ZERO, TIMEOUT));
+
+    assertThat(readLedgerBalance(source)).isEqualTo(balance);
+  }
+
+  @Test
+  void oneNonceFundsEachZonesTopUpOnce() {
+    SigningKey source = cluster.getTreasuryKey();
+    long sourceBalance = readLedgerBalance(source);
+    long operatorBalance = readLedgerBalance(cluster.getOperatorKey());
+
+    for (int zone : List.of(0, 1, 0, 1)) {
+      ZoneOperator orders = new ZoneOperator(network, cluster.getOperatorKey(), zone, _ -> {});
+      cluster.await(orders.fundTopUp(source, 700, Hash.ZERO, TIMEOUT));
+      assertThat(cluster.await(orders.topUpBond(700, Hash.ZERO, TIMEOUT)).bond())
+          .isEqualTo(Int128.of(cluster.getGenesis().zones().get(zone).bond() + 700));
+    }
+
+    assertThat(readLedgerBalance(source)).isEqualTo(sourceBalance - 1_400);
+    assertThat(readLedgerBalance(cluster.getOperatorKey())).isEqualTo(operatorBalance);
+  }
+
+  private long readLedgerBalance(SigningKey key) {
+    return cluster.await(network.getLedger().getAccount(key.getPublicKey(), TIMEOUT)).balance();
+  }
+
+  @Test
   void topsUpABondOncePerNonce() {
     Int128 initial = cluster.await(operator.readAccount(TIMEOUT)).bond();
     Hash nonce = Hash.generate(simulation.getRandom());
