@@ -47,4 +47,5 @@ The zones' rules have version 3, for a [collision-resistant digest](bug-state-di
 - The merchant server pays nothing after a start until its zone answers.
 - A lookup of an unpaid reference is `unknown` for 40 s after a restore.
 - After a restore of the merchant's database, its queued payments need a retry.
+- Once its state exceeds half of its heap, the ledger reads and writes a page file on its event loop.
 - Each group replica copies up to 1 GiB of blocks once, and keeps them.

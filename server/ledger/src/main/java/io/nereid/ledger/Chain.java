@@ -5,6 +5,7 @@ import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.ledger.queue.ExpiringOrders;
+import io.nereid.ledger.table.PageCache;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
@@ -21,6 +22,7 @@ import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.metrics.HealthCheck;
 import java.time.Duration;
@@ -88,9 +90,11 @@ final class Chain {
             .registerTimer("nereid_ledger_block_seconds", "Time to build and sync a block");
     environment.metrics().registerHealthCheck(HealthCheck.DATA_DAMAGED, store::findDamage);
     this.snapshotFile = new ContractSnapshotFile(environment.disk(), genesis);
-    ContractSnapshotFile.Snapshot snapshot = snapshotFile.read();
+    PageCache cache = createPageCache(environment.disk());
+    ContractSnapshotFile.Snapshot snapshot = snapshotFile.read(cache);
     if (snapshot == null) {
-      contract = new Contract(genesis);
+      cache.discardPages();
+      contract = new Contract(genesis, cache);
     } else {
       head = snapshot.head();
       if (!head.equals(store.restoreIndex(snapshot.index()))) {
@@ -100,6 +104,7 @@ final class Chain {
       }
       contract = new Contract(genesis, snapshot.contract(), snapshot.tables());
       scaleSnapshotInterval(snapshot.tables());
+      snapshot.tables().releasePages();
     }
     store.replayAfter(getHeight(), this::replayBlock);
     store.repairFromBackups();
@@ -111,6 +116,11 @@ final class Chain {
         new RollbackGuard(environment.disk(), identity, genesis, store, this::getHeight);
     this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
     this.expiringOrders = new ExpiringOrders(contract, genesis);
+  }
+
+  /** The cache takes half of the heap, and leaves the rest to the queue and the collector. */
+  static PageCache createPageCache(Disk disk) {
+    return new PageCache(disk, Runtime.getRuntime().maxMemory() / 2);
   }
 
   /**
@@ -234,7 +244,12 @@ final class Chain {
     scaleSnapshotInterval(snapshot.tables());
     replayWeight = 0;
     writingSnapshot = true;
-    loop.runBlocking(() -> snapshotFile.write(snapshot), () -> writingSnapshot = false);
+    loop.runBlocking(
+        () -> snapshotFile.write(snapshot),
+        () -> {
+          snapshot.tables().releasePages();
+          writingSnapshot = false;
+        });
   }
 
   private void scaleSnapshotInterval(TableSet.Snapshot tables) {

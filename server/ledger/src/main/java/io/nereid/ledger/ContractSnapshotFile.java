@@ -2,6 +2,8 @@ package io.nereid.ledger;
 
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.table.BlobList;
+import io.nereid.ledger.table.PageFileException;
+import io.nereid.ledger.table.PageStore;
 import io.nereid.ledger.table.RowTable;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.codec.Bytes;
@@ -16,9 +18,10 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -91,7 +94,7 @@ final class ContractSnapshotFile {
   }
 
   /** Returns null if the file is absent, damaged or another network's. The log replaces it. */
-  @Nullable Snapshot read() {
+  @Nullable Snapshot read(PageStore store) {
     if (!disk.listFiles().contains(NAME)) {
       return null;
     }
@@ -103,12 +106,15 @@ final class ContractSnapshotFile {
       header.head.verify(genesis);
       TableSet.Snapshot tables =
           new TableSet.Snapshot(
-              header.rowTables.stream().map(in::readTable).toList(),
-              header.blobCounts.stream().map(in::readBlobList).toList());
+              store,
+              header.rowTables.stream().map(it -> in.readTable(store, it)).toList(),
+              header.blobCounts.stream().map(it -> in.readBlobList(store, it)).toList());
       in.verifyChecksum();
       return new Snapshot(header.head, header.index, header.contract, tables);
     } catch (NewerVersionException e) {
       throw new NewerVersionException(this + ": " + e.getMessage());
+    } catch (PageFileException e) {
+      throw e; // The snapshot may be intact, and a replay would fail too.
     } catch (UncheckedIOException | MalformedException | VerificationException e) {
       LOG.warn("Replaying the whole log, because {} is unusable: {}", this, e.getMessage());
       return null;
@@ -119,14 +125,9 @@ final class ContractSnapshotFile {
   void write(Snapshot snapshot) {
     List<RowTable.Snapshot> tables = snapshot.tables.rowTables();
     List<Integer> blobCounts =
-        snapshot.tables.blobLists().stream().map(BlobList.Snapshot::blobCount).toList();
+        snapshot.tables.blobLists().stream().map(BlobList.Snapshot::getBlobCount).toList();
     List<TableShape> shapes =
-        tables.stream()
-            .map(
-                it ->
-                    new TableShape(
-                        it.rowCount(), it.pages().isEmpty() ? 0 : it.pages().getFirst().length))
-            .toList();
+        tables.stream().map(it -> new TableShape(it.getRowCount(), it.getPageWords())).toList();
     byte[] header =
         HEADER_CODEC.encode(
             new Header(snapshot.head, snapshot.index, snapshot.contract, shapes, blobCounts));
@@ -136,7 +137,7 @@ final class ContractSnapshotFile {
       out.writeInt(header.length);
       out.write(ByteBuffer.wrap(header));
       out.writeChecksum();
-      tables.forEach(table -> table.pages().forEach(out::writePage));
+      tables.forEach(table -> table.readPages().map(ByteBuffer::wrap).forEachOrdered(out::write));
       snapshot.tables.blobLists().forEach(out::writeBlobList);
       out.writeChecksum();
       file.sync();
@@ -174,25 +175,30 @@ final class ContractSnapshotFile {
       return buffer.clear();
     }
 
-    RowTable.Snapshot readTable(TableShape shape) {
-      List<long[]> pages = new ArrayList<>();
-      while (pages.size() < Math.ceilDiv(shape.rowCount, RowTable.PAGE_ROWS)) {
-        pages.add(new long[shape.pageWords]);
-        read(shape.pageWords * Long.BYTES).asLongBuffer().get(pages.getLast());
-      }
-      return new RowTable.Snapshot(shape.rowCount, pages);
+    RowTable.Snapshot readTable(PageStore store, TableShape shape) {
+      return RowTable.Snapshot.loadPages(
+          store, shape.rowCount, shape.pageWords, () -> read(shape.pageWords * Long.BYTES).array());
     }
 
-    BlobList.Snapshot readBlobList(int blobCount) {
-      List<byte[]> pages = new ArrayList<>();
-      while (pages.size() < Math.ceilDiv(blobCount, BlobList.PAGE_BLOBS)) {
-        int length = read(Integer.BYTES).getInt();
-        verifyChecksum(); // A damaged length could exhaust the heap.
-        byte[] encoded = read(length).array();
-        verifyChecksum(); // A damaged version would look like a newer release's.
-        BLOB_PAGES_CODEC.decode(encoded).pages.forEach(it -> pages.add(it.array()));
-      }
-      return new BlobList.Snapshot(blobCount, pages);
+    BlobList.Snapshot readBlobList(PageStore store, int blobCount) {
+      Queue<Bytes> pages = new ArrayDeque<>();
+      return BlobList.Snapshot.loadPages(
+          store,
+          blobCount,
+          () -> {
+            if (pages.isEmpty()) {
+              pages.addAll(readBlobPages());
+            }
+            return pages.remove().array();
+          });
+    }
+
+    private List<Bytes> readBlobPages() {
+      int length = read(Integer.BYTES).getInt();
+      verifyChecksum(); // A damaged length could exhaust the heap.
+      byte[] encoded = read(length).array();
+      verifyChecksum(); // A damaged version would look like a newer release's.
+      return BLOB_PAGES_CODEC.decode(encoded).pages;
     }
 
     void verifyChecksum() {
@@ -212,14 +218,8 @@ final class ContractSnapshotFile {
       }
     }
 
-    void writePage(long[] page) {
-      ByteBuffer buffer = ByteBuffer.allocate(page.length * Long.BYTES);
-      buffer.asLongBuffer().put(page);
-      write(buffer);
-    }
-
     void writeBlobList(BlobList.Snapshot list) {
-      list.pages().stream()
+      list.readPages()
           .map(Bytes::new)
           .gather(Gatherers.windowFixed(BLOB_PAGES_PER_WRITE))
           .forEachOrdered(

@@ -4,6 +4,7 @@ import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.contract.Observation;
 import io.nereid.ledger.contract.Provenance;
+import io.nereid.ledger.table.PageCache;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
@@ -44,11 +45,12 @@ final class CapacityBenchmark {
       LedgerFixture.createGenesis(ZONE_COUNT, WINDOW, Long.MAX_VALUE / 4);
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Contract contract = new Contract(GENESIS);
+  private final Contract contract;
   private final int channelCount;
   private long claimCount;
 
-  private CapacityBenchmark(int channelCount) {
+  private CapacityBenchmark(PageCache cache, int channelCount) {
+    this.contract = new Contract(GENESIS, cache);
     this.channelCount = channelCount;
     applyClaim(new Instruction.ActivateRules(Contract.RULES_VERSION, WINDOW));
     for (int zone = 0; zone < ZONE_COUNT; zone++) {
@@ -57,17 +59,18 @@ final class CapacityBenchmark {
   }
 
   public static void main(String[] arguments) {
-    ContractSnapshotFile file =
-        new ContractSnapshotFile(new LocalDisk(Path.of(arguments[0])), GENESIS);
+    LocalDisk disk = new LocalDisk(Path.of(arguments[0]));
+    ContractSnapshotFile file = new ContractSnapshotFile(disk, GENESIS);
+    PageCache cache = Chain.createPageCache(disk);
     if (arguments.length == 1) {
-      ContractSnapshotFile.Snapshot snapshot = Objects.requireNonNull(file.read());
+      ContractSnapshotFile.Snapshot snapshot = Objects.requireNonNull(file.read(cache));
       System.out.printf(
           "Loaded block %d, %d ms after the JVM's start%n",
           new Contract(GENESIS, snapshot.contract(), snapshot.tables()).getHeight(),
           ManagementFactory.getRuntimeMXBean().getUptime());
       return;
     }
-    CapacityBenchmark run = new CapacityBenchmark(Integer.parseInt(arguments[1]));
+    CapacityBenchmark run = new CapacityBenchmark(cache, Integer.parseInt(arguments[1]));
     run.measurePhase("first deposits", 0, run.channelCount, run::addDeposit);
     run.measurePhase(
         "later deposits", run.channelCount, Integer.parseInt(arguments[2]), run::addDeposit);

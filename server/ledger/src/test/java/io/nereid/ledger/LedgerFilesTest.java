@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.table.BlobList;
+import io.nereid.ledger.table.PageStore;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.ClaimResult;
@@ -90,8 +91,10 @@ class LedgerFilesTest {
             List.of(),
             new Contract(genesis).takeSnapshot(),
             new TableSet.Snapshot(
-                List.of(), List.of(new BlobList.Snapshot(1, List.of(new byte[] {0}))))));
-    assertThat(file.read()).isNotNull();
+                PageStore.HEAP,
+                List.of(),
+                List.of(BlobList.Snapshot.loadPages(PageStore.HEAP, 1, () -> new byte[] {0})))));
+    assertThat(file.read(PageStore.HEAP)).isNotNull();
 
     Path path = directory.resolve(ContractSnapshotFile.NAME);
     byte[] intact = Files.readAllBytes(path);
@@ -99,7 +102,7 @@ class LedgerFilesTest {
       byte[] damaged = intact.clone();
       damaged[offset] ^= 4;
       Files.write(path, damaged);
-      assertThat(file.read()).as("offset %d", offset).isNull();
+      assertThat(file.read(PageStore.HEAP)).as("offset %d", offset).isNull();
     }
   }
 

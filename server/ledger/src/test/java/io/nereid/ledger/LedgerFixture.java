@@ -7,6 +7,8 @@ import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.ledger.table.BlobList;
+import io.nereid.ledger.table.RowTable;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ExitView;
@@ -33,9 +35,7 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.protocol.ledger.ZoneDisputes;
-import java.nio.Buffer;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -337,11 +337,12 @@ final class LedgerFixture {
     assertThat(listPages(replica)).isEqualTo(listPages(contract));
   }
 
-  private static List<Buffer> listPages(Contract contract) {
+  private static List<ByteBuffer> listPages(Contract contract) {
     TableSet.Snapshot tables = contract.takeTables();
-    return Stream.<Buffer>concat(
-            tables.rowTables().stream().flatMap(it -> it.pages().stream()).map(LongBuffer::wrap),
-            tables.blobLists().stream().flatMap(it -> it.pages().stream()).map(ByteBuffer::wrap))
+    return Stream.concat(
+            tables.rowTables().stream().flatMap(RowTable.Snapshot::readPages),
+            tables.blobLists().stream().flatMap(BlobList.Snapshot::readPages))
+        .map(ByteBuffer::wrap)
         .toList();
   }
 

@@ -17,9 +17,8 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What the ledger does not bound or prevent yet. */
+/** The default channel limit, at its full size. */
 class OpenLimitsTest {
   private static final int DEPOSITS_PER_BLOCK =
       ClaimQueue.MAX_DEPOSIT_BATCHES_PER_BLOCK * DepositBatch.MAX_ITEMS;
@@ -34,15 +33,6 @@ class OpenLimitsTest {
   void dustDepositsOpenNoMoreChannelsThanAReplicaHolds() {
     makeDeposits(160, index -> index);
     assertThat(contract.summarize().pool()).isLessThanOrEqualTo(Int128.of(1_500_000));
-  }
-
-  @Test
-  @ExpectedToFail(value = "journal/bug-ledger-heap-grows.md", withExceptions = AssertionError.class)
-  void heapDoesNotGrowWithTheDepositsOfOneChannel() {
-    makeDeposits(1, _ -> 0);
-    long initialWords = countHeapWords();
-    makeDeposits(10, _ -> 0);
-    assertThat(countHeapWords()).isLessThan(2 * initialWords);
   }
 
   private void makeDeposits(int blockCount, IntUnaryOperator ownerOfDeposit) {
@@ -63,13 +53,6 @@ class OpenLimitsTest {
       }
       runBlocks(depositCount % DEPOSITS_PER_BLOCK == 0 ? 1 : 0);
     }
-  }
-
-  private long countHeapWords() {
-    return contract.takeTables().rowTables().stream()
-        .flatMap(table -> table.pages().stream())
-        .mapToLong(page -> page.length)
-        .sum();
   }
 
   private void runBlocks(int count) {

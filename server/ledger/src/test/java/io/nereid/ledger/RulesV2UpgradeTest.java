@@ -8,6 +8,7 @@ import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.ledger.table.PageCache;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -60,8 +61,10 @@ class RulesV2UpgradeTest {
   void logAndSnapshotReplayToTheSameBlocksAndAgreeAfterTheActivation(
       Log log, @TempDir Path directory) throws IOException {
     Files.write(directory.resolve(ContractSnapshotFile.NAME), log.snapshotFile.array());
+    LocalDisk disk = new LocalDisk(directory);
     ContractSnapshotFile.Snapshot snapshot =
-        Objects.requireNonNull(new ContractSnapshotFile(new LocalDisk(directory), genesis).read());
+        Objects.requireNonNull(
+            new ContractSnapshotFile(disk, genesis).read(new PageCache(disk, 32_768)));
     Contract restored = replay(log, new Contract(genesis, snapshot.contract(), snapshot.tables()));
     Contract replayed = replay(log, new Contract(genesis));
     List<Long> countdowns = listCountdowns(replayed);

@@ -2,6 +2,7 @@ package io.nereid.ledger.contract;
 
 import io.nereid.ledger.contract.Instruction.Debit;
 import io.nereid.ledger.contract.Instruction.Dispute;
+import io.nereid.ledger.table.PageStore;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
@@ -27,8 +28,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ledger's rules, as a deterministic state machine with no clock and no I/O. A block is any
- * number of {@link #tryApply} calls, then {@link #finishBlock}. One thread owns it.
+ * The ledger's rules, as a deterministic state machine with no clock, and no I/O but that of its
+ * {@link PageStore}. A block is any number of {@link #tryApply} calls, then {@link #finishBlock}.
+ * One thread owns it.
  */
 public final class Contract {
   /** Bounds a block's events, so that a mass exit falls due over many blocks of ordinary size. */
@@ -69,7 +71,11 @@ public final class Contract {
   private @Nullable RulesV1 rulesV1;
 
   public Contract(Genesis genesis) {
-    this(genesis, createInitialSnapshot(genesis), TableSet.Snapshot.EMPTY);
+    this(genesis, PageStore.HEAP);
+  }
+
+  public Contract(Genesis genesis, PageStore store) {
+    this(genesis, createInitialSnapshot(genesis), TableSet.Snapshot.createEmpty(store));
     genesis.accounts().forEach(account -> accounts.credit(account.key(), account.balance()));
   }
 
