@@ -15,4 +15,4 @@
 **Deliveries.** `exit-slow-history` had been relaxed to 120 s for each delivery. With its limit of 120 s for all restored, it failed on real processes: a claim held one block's debits, and looked up a countersignature for each.
 A claim now holds at least eight blocks, and one lookup shows that none is confirmed. The same run then passed, with 46 deliveries. The time still grows with the number of blocks that hold open transfers.
 
-**Cost.** A message of peer version 3. Slow storage now delays a payout, by at most `F + W` blocks. That includes an honest exit that is filed during the fallback, while other zones scan long links.
+**Cost.** A message of peer version 3. Slow storage now delays a payout, by at most `F + W` blocks. That includes an honest exit, during the other zones' [first scan](bug-first-scan-delays-fallback.md) of long links.

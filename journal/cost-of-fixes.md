@@ -41,7 +41,7 @@ The zones' rules have version 3, for a [collision-resistant digest](bug-state-di
 
 - A key pays from one channel at a time, and a channel's first payment writes a flag and searches the other zones twice. Two that start together can both be refused until one exits.
 - If a zone is lost with its watchtowers, a restored key waits for that zone's fallback instead of its seal. The simulation accepts `not_sent` from such a wallet until then. Every signed payment keeps the bound of 30 s.
-- An exit that is filed in a fallback waits until the other zones have scanned their links, for at most `F + W` blocks.
+- An exit in a fallback waits until the other zones have scanned their links once, and a stale one for a further scan, for at most `F + W` blocks.
 - A payment to a zone that has credited nothing for 10 s is refused with `link_down`.
 - The ledger refuses deposits that would open more than `max_channels` channels in a zone.
 - The merchant server pays nothing after a start until its zone answers.

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Exits of a lost zone, while the watchtowers that can correct them read slowly. */
 class SlowFallbackTest {
@@ -55,18 +56,57 @@ class SlowFallbackTest {
 
   @Test
   void otherZoneFilesADebitAlthoughItsScanNeedsLongerThanTheWindow() {
-    Account merchant = new Account(cluster, 1, 0);
-    pay(payer, merchant, 9_000);
-    Account shopper = new Account(cluster, 0, 1_000);
-    for (int index = 0; index < 128; index++) {
-      pay(shopper, merchant, 1);
-    }
+    createLongLink();
     enterFallback(cluster.listWatchtowers(0));
     cluster.listWatchtowers(1).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(25)));
 
     cluster.submitClaim(staleExit);
 
     assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(1_000);
+  }
+
+  @Test
+  void currentExitWaitsForNoFurtherScanAlthoughAStaleOneDoes() {
+    Account shopper = createLongLink();
+    Claim currentExit = ledger.signExit(shopper);
+    enterFallback(cluster.listWatchtowers(0));
+    cluster.listWatchtowers(1).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(25)));
+
+    cluster.submitClaim(staleExit);
+    cluster.submitClaim(currentExit);
+    ledger.runForBlocks(WINDOW + 5);
+
+    assertThat(ledger.readBalance(shopper)).isEqualTo(872);
+    assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(1_000);
+  }
+
+  @Test
+  void staleExitThatFollowsARestartOfTheOtherZonesWatchtowersIsNotOverpaid() {
+    createLongLink();
+    enterFallback(cluster.listWatchtowers(0));
+    cluster.listWatchtowers(1).forEach(Host::restart);
+    ledger.runForBlocks(2);
+    cluster.listWatchtowers(1).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(25)));
+
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(payer, 0)).isEqualTo(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-first-scan-delays-fallback.md",
+      withExceptions = AssertionError.class)
+  void currentExitIsPaidOnTimeAlthoughTheFirstScanIsLong() {
+    Account shopper = createLongLink();
+    Claim currentExit = ledger.signExit(shopper);
+    cluster.listWatchtowers(1).forEach(it -> it.getDrive().setReadLatency(Duration.ofMillis(100)));
+    enterFallback(cluster.listWatchtowers(0));
+
+    cluster.submitClaim(currentExit);
+    ledger.runForBlocks(WINDOW + 5);
+
+    assertThat(ledger.readBalance(shopper)).isEqualTo(872);
   }
 
   @Test
@@ -98,6 +138,17 @@ class SlowFallbackTest {
     ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
     ledger.runForBlocks(2 * WINDOW);
     assertThat(ledger.readBalance(payer)).isEqualTo(10_048);
+  }
+
+  /** Returns a shopper whose payments follow one of the payer's on the link to zone 1. */
+  private Account createLongLink() {
+    Account merchant = new Account(cluster, 1, 0);
+    pay(payer, merchant, 9_000);
+    Account shopper = new Account(cluster, 0, 1_000);
+    for (int index = 0; index < 128; index++) {
+      pay(shopper, merchant, 1);
+    }
+    return shopper;
   }
 
   private void enterFallback(List<Host> lostWatchtowers) {

@@ -46,6 +46,7 @@ public final class Duties {
       List<ZoneArchive> archives,
       WatchtowerCredentials credentials) {
     this.ledger = ledger;
+    SenderSequences senders = new SenderSequences();
     for (ZoneArchive archive : archives) {
       List<NodeId> watchtowers = topology.getWatchtowers(archive.getZone());
       int index = watchtowers.indexOf(env.network().getLocalNode());
@@ -53,7 +54,9 @@ public final class Duties {
       zones.put(
           archive.getZone(),
           new ZoneDuties(
-              new DutyContext(env, genesis, ledger, archive, watchtowers, schedule), credentials));
+              new DutyContext(env, genesis, ledger, archive, watchtowers, schedule),
+              credentials,
+              senders));
       archive.addBlockListener(this::checkConflicts);
     }
     env.metrics()

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Files the transfers between this zone and a peer in the fallback that the peer's exits lack:
  * first the debits of stale exits, and then the receipts that their payees may never have read. No
  * index finds a channel's transfers, so it scans the links, newest first, and asks the ledger which
- * ones can change a payout. It scans again once the peer has further exits.
+ * ones can change a payout. It scans again for a later exit: the debits only if that one is stale.
  */
 final class ReceiptDuty {
   private static final int PAGE_SIZE = Claim.Payments.MAX_PAYMENTS;
@@ -45,11 +46,12 @@ final class ReceiptDuty {
   /** The newest scan of each link. */
   private final Map<LinkSide, Scan> scans = new HashMap<>();
 
-  /** By peer, the number of its exits whose debits are all filed. */
-  private final Map<Integer, Integer> checkedCounts = new HashMap<>();
+  private final SenderSequences senders;
+  private final Map<Integer, CheckedExits> exitsByPeer = new HashMap<>();
 
-  ReceiptDuty(DutyContext context) {
+  ReceiptDuty(DutyContext context, SenderSequences senders) {
     this.context = context;
+    this.senders = senders;
     this.loop = context.env().loop();
     this.queue =
         new ClaimQueue<>(
@@ -78,39 +80,47 @@ final class ReceiptDuty {
         continue;
       }
       LinkSide incoming = new LinkSide(peer, true);
+      CheckedExits exits =
+          exitsByPeer.computeIfAbsent(peer, _ -> new CheckedExits(context, senders, incoming));
       Scan prior = scans.get(incoming);
       if (prior != null && hasFiledDebits(prior)) {
-        checkedCounts.put(peer, prior.exitCount);
+        exits.recordScan(prior.exitCount, prior.transferCount);
       }
-      Scan debits = startScanIfDue(incoming, disputes.exitCount());
+      exits.compareExits(disputes.exitCount());
+      Scan debits = startScanIfDue(incoming, disputes.exitCount(), exits::hasStaleExitFrom);
       if (disputes.isInFallback() && hasFiledDebits(debits)) {
-        startScanIfDue(new LinkSide(peer, false), debits.exitCount);
+        int exitCount = Math.max(debits.exitCount, exits.getCheckedCount());
+        startScanIfDue(new LinkSide(peer, false), exitCount, index -> index < exitCount);
       }
     }
   }
 
   /** Returns the indices of the exits of {@code peer} that a scan may still lower. */
   BitSet findUnchecked(int peer) {
-    BitSet indices = new BitSet();
-    if (scans.containsKey(new LinkSide(peer, true))) {
-      indices.set(getCheckedCount(peer), context.getLedgerHead().getDisputes(peer).exitCount());
-    }
-    return indices;
+    CheckedExits exits = exitsByPeer.get(peer);
+    return exits == null
+        ? new BitSet()
+        : exits.findUnchecked(context.getLedgerHead().getDisputes(peer).exitCount());
   }
 
   int getCheckedCount(int peer) {
-    return checkedCounts.getOrDefault(peer, 0);
+    CheckedExits exits = exitsByPeer.get(peer);
+    return exits == null ? 0 : exits.getCheckedCount();
   }
 
   private boolean hasFiledDebits(Scan debits) {
     return debits.pageEnd == 0 && debitQueue.countPending() == 0;
   }
 
-  /** Returns the newest scan of {@code side}. */
-  private Scan startScanIfDue(LinkSide side, int exitCount) {
+  /**
+   * Returns the newest scan of {@code side}.
+   *
+   * @param needsScanFrom whether an exit at or after an index needs a scan
+   */
+  private Scan startScanIfDue(LinkSide side, int exitCount, IntPredicate needsScanFrom) {
     Scan next = new Scan(side, exitCount, side.countTransfers(context));
     Scan prior = scans.get(side);
-    if (prior != null && !prior.precedes(next)) {
+    if (prior != null && !prior.precedes(next, needsScanFrom)) {
       return prior;
     }
     scans.put(side, next);
@@ -155,8 +165,8 @@ final class ReceiptDuty {
     }
 
     /** Returns whether this scan has ended, and {@code next} can find more than it did. */
-    boolean precedes(Scan next) {
-      return pageEnd == 0 && (exitCount < next.exitCount || transferCount < next.transferCount);
+    boolean precedes(Scan next, IntPredicate needsScanFrom) {
+      return pageEnd == 0 && (needsScanFrom.test(exitCount) || transferCount < next.transferCount);
     }
 
     void readDebits() {
@@ -223,6 +233,8 @@ final class ReceiptDuty {
     }
 
     private void enqueueDebits(List<DebitEvidence> debits, List<Long> openedSequences) {
+      debits.forEach(
+          debit -> senders.recordDebit(debit.terms().sender(), debit.terms().sequence()));
       List<DebitEvidence> later =
           IntStream.range(0, debits.size())
               .filter(index -> debits.get(index).terms().sequence() > openedSequences.get(index))

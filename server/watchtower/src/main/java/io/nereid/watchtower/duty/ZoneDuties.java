@@ -36,7 +36,7 @@ final class ZoneDuties {
   /** The sealed zone's keys when its exits were last read. */
   private List<ZoneKey> reloadedKeys = List.of();
 
-  ZoneDuties(DutyContext context, WatchtowerCredentials credentials) {
+  ZoneDuties(DutyContext context, WatchtowerCredentials credentials, SenderSequences senders) {
     this.context = context;
     this.key = credentials.toSigningKey();
     this.exits = new ExitDuty(context);
@@ -52,7 +52,7 @@ final class ZoneDuties {
     this.books = new BooksDuty(context);
     this.withdrawals = new WithdrawalDuty(context);
     this.payments = new PaymentDuty(context);
-    this.receipts = new ReceiptDuty(context);
+    this.receipts = new ReceiptDuty(context, senders);
     this.holds = new HoldDuty(context, exits, receipts);
     this.lateBlocks = new LateBlockDuty(context, exits);
     this.attestations = new AttestationDuty(context, credentials, totals, exits);
