@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.simulator.SimulatedDrive;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +61,20 @@ class LogRepairTest {
     drive.deleteFile(SEGMENT + ".backup");
     assertThat(isDamageReported()).isFalse();
     assertThat(readStatusOfOldBlock()).isEqualTo(200);
+  }
+
+  @Test
+  void rebuildsADamagedHeaderWithABackupThatLacksTheLaterBlocks() {
+    cluster.ledger.crash();
+    for (int offset : List.of(10, 300)) {
+      drive.corruptByte(SEGMENT, offset);
+    }
+    drive.writeFile(SEGMENT + ".backup", backup);
+    cluster.ledger.start();
+    drive.deleteFile(SEGMENT + ".backup");
+
+    assertThat(cluster.ledger.listIoFailures()).isEmpty();
+    assertRestartKeepsEveryBlock();
   }
 
   @Test

@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,6 +100,67 @@ final class LogSegment {
     }
   }
 
+  /**
+   * Rewrites a damaged header if the frames prove its content. They are checked under {@code
+   * logId}, and then under the header of the backup, which can repair those below its watermark.
+   */
+  void rebuildHeaderIfDamaged(Optional<Long> logId) {
+    CorruptDataException failure = headerFailure;
+    if (failure == null) {
+      return;
+    }
+    if (Stream.of(logId.map(id -> SegmentHeader.createEmpty(startPosition, id)), readBackupHeader())
+        .flatMap(Optional::stream)
+        .anyMatch(this::tryAdoptHeader)) {
+      writeWatermark();
+      file.sync();
+      headerFailure = null;
+      LOG.warn("Rebuilt a damaged header: {}", failure.getMessage());
+    } else {
+      header = SegmentHeader.createEmpty(startPosition, 0);
+      headerFailure = suggestBackup(failure, "a backup");
+    }
+  }
+
+  private Optional<SegmentHeader> readBackupHeader() {
+    try (DiskFile backup = directory.openForReading(formatBackupName(startPosition))) {
+      return Optional.of(SegmentHeader.read(envelope, backup, this + BACKUP_SUFFIX))
+          .filter(candidate -> candidate.startPosition() == startPosition);
+    } catch (CorruptDataException e) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Without the true watermark, a torn tail cannot be told from a damaged frame. So valid frames
+   * must lead from the watermark of {@code candidate} to the padding.
+   */
+  private boolean tryAdoptHeader(SegmentHeader candidate) {
+    header = candidate;
+    long limit = getFileEnd();
+    long position = candidate.watermark();
+    while (isValidFrame(position, limit)) {
+      position += peekFrameLength(position, limit);
+    }
+    if (position == candidate.watermark() || !isPadding(position, limit)) {
+      return false;
+    }
+    header = new SegmentHeader(candidate.version(), startPosition, position, candidate.logId());
+    endPosition = position;
+    return true;
+  }
+
+  private boolean isPadding(long position, long limit) {
+    int byteCount = Math.toIntExact(limit - position);
+    return Arrays.equals(peekBytes(position, byteCount, limit).array(), new byte[byteCount]);
+  }
+
+  private CorruptDataException suggestBackup(CorruptDataException failure, String backup) {
+    return new CorruptDataException(
+        "%s; keep that file, and put %s beside it as %s"
+            .formatted(failure.getMessage(), backup, formatBackupName(startPosition)));
+  }
+
   void verifyHeader() {
     if (headerFailure != null) {
       throw headerFailure;
@@ -178,9 +241,7 @@ final class LogSegment {
       record = null;
     }
     if (record == null) {
-      throw new CorruptDataException(
-          "%s; keep that file, and put a backup that holds the record beside it as %s"
-              .formatted(failure.getMessage(), backupName));
+      throw suggestBackup(failure, "a backup that holds the record");
     }
     writeFrame(position, record);
     file.sync();

@@ -52,6 +52,10 @@ final class LogSegments {
       for (long startPosition : LogSegment.listStartPositions(directory)) {
         segments.put(startPosition, new LogSegment(directory, envelope, startPosition));
       }
+      if (isIrreplaceable) {
+        Optional<Long> intactId = findCommonestLogId();
+        segments.values().forEach(segment -> segment.rebuildHeaderIfDamaged(intactId));
+      }
       this.logId = findCommonestLogId().orElse(newLogId);
       recoverSegments();
     } catch (RuntimeException e) {

@@ -97,8 +97,8 @@ public final class RecordLog implements AutoCloseable {
   /**
    * Like {@link #open}, for the only copy of records that others rely on. Each flush syncs the
    * watermark too, so no damage is taken for a torn tail. A damaged record is repaired from the
-   * file {@code NAME.backup} beside its segment, and a segment that is replaced while it is open is
-   * written back.
+   * file {@code NAME.backup} beside its segment, a damaged header is rebuilt if the records prove
+   * it, and a segment that is replaced while it is open is written back.
    */
   public static RecordLog openIrreplaceable(EventLoop loop, Disk directory, FileIdentity identity) {
     return new RecordLog(loop, directory, identity, DEFAULT_SEGMENT_BYTES, LogMode.IRREPLACEABLE);
