@@ -33,6 +33,10 @@ final class GroupClock {
     return readSortedTimes()[0];
   }
 
+  long getLatestTimeMillis() {
+    return readSortedTimes()[reports.size()];
+  }
+
   int getReportCount() {
     return reports.size();
   }

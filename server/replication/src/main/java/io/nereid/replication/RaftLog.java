@@ -197,6 +197,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public long getLatestTimeMillis() {
+    return clock.getLatestTimeMillis();
+  }
+
+  @Override
   public boolean hasAllClocks() {
     return clock.getReportCount() == peers.size();
   }

@@ -68,6 +68,9 @@ public interface ReplicatedLog {
   /** Returns the earliest of the replicas' wall clocks, in Unix milliseconds. */
   long getEarliestTimeMillis();
 
+  /** Returns the latest of the replicas' wall clocks, in Unix milliseconds. */
+  long getLatestTimeMillis();
+
   /** Returns whether both peers have reported their clocks since this replica's start. */
   boolean hasAllClocks();
 

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Wrong clocks of replicas and of the ledger. */
 class ClockSkewTest {
@@ -117,6 +119,31 @@ class ClockSkewTest {
 
     assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
     assertThat(alice.readView().zoneTime()).isLessThanOrEqualTo(alice.getTime() + 5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-300, false", "300, false", "-300, true", "300, true"})
+  void oneWrongHostHasNoEffectAfterRestartsBesideALostReplica(int skewSeconds, boolean hasLedger) {
+    List<Host> replicas = cluster.listReplicas(0);
+    if (hasLedger) {
+      restartWithLedgerOnFirstHost();
+      simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofSeconds(skewSeconds));
+    }
+    replicas.getFirst().setClockSkew(Duration.ofSeconds(skewSeconds));
+    replicas.getLast().crash();
+    simulation.runFor(Duration.ofSeconds(2));
+    for (Host replica : replicas.subList(0, 2)) {
+      cluster.shutDownReplica(replica);
+      simulation.runUntil(() -> !replica.isRunning(), Duration.ofMinutes(1));
+      replica.start();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    simulation.runFor(Duration.ofMinutes(2));
+
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+    long maxLag = hasLedger ? 10_000 : 1_000;
+    assertThat(alice.readView().zoneTime())
+        .isBetween(alice.getTime() - maxLag, alice.getTime() + 1_000);
   }
 
   private void restartWithLedgerOnFirstHost() {

@@ -41,6 +41,15 @@ final class BatchClock {
   }
 
   long getTimeMillis(ReplicatedLog log) {
+    if (!log.hasAllClocks()) {
+      // Another source replaces the missing clock in the median.
+      long earliest = log.getEarliestTimeMillis();
+      long ledgerTime =
+          isLedgerOnReplicaHost ? earliest : ledger.estimateTimeMillis().orElse(earliest);
+      return Math.max(
+          earliest,
+          Math.min(Math.max(ledgerTime, extrapolateBatchTime()), log.getLatestTimeMillis()));
+    }
     long median = log.getTimeMillis();
     long ledgerLimit = ledger.estimateTimeMillis().orElse(median) + MAX_LEAD_MILLIS;
     long batchTime = extrapolateBatchTime();
