@@ -90,10 +90,10 @@ paths:
   /v1/revocations:
     post:
       operationId: revokeDelegate
-      tags: [zone]
+      tags: [zone, watchtower]
       description: >-
         Void every delegation of a channel to one key, for good, and end that key's streams. The answer repeats the
-        request once two watchtowers have stored it. Repeating it is safe.
+        request once two watchtowers have stored it. Repeating it is safe. A watchtower takes it only for a sealed zone.
       requestBody:
         required: true
         content:

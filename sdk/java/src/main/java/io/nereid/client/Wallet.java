@@ -231,7 +231,7 @@ public final class Wallet implements AutoCloseable {
   /** Ends the reads and streams of {@code delegate} for good, under any delegation. */
   public void revokeDelegate(PublicKey delegate) {
     connection.await(
-        () -> connection.getNetwork().revokeDelegate(signer.signRevocation(delegate), timeout));
+        () -> connection.getNetwork().revokeReadAccess(signer.signRevocation(delegate), timeout));
   }
 
   /** Returns normally if the three signatures of {@code receipt} are valid. */

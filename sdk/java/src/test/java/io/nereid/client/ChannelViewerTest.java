@@ -14,6 +14,7 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.CreditState;
@@ -200,6 +201,31 @@ class ChannelViewerTest {
     alice.pay(shop, 6, "after");
 
     assertThatThrownBy(() -> credits.poll(TIMEOUT))
+        .hasMessageContaining("has revoked the delegate");
+  }
+
+  @Test
+  void delegateIsRevokedInASealedZone() {
+    Delegation delegation =
+        alice
+            .getSigner()
+            .signDelegation(shop.getAddress().key(), Instant.ofEpochMilli(Long.MAX_VALUE));
+    ChannelReader reader =
+        shop.getNetwork()
+            .createWatchtowerReader(ReadCredentials.ofDelegate(delegation, shop.getSigner().key()));
+    cluster.listReplicas(0).forEach(Host::crash);
+    alice.join(alice.getCore().exit(TIMEOUT));
+    alice.waitForExitPhase(ExitView.Phase.PAID);
+    assertThat(shop.await(() -> reader.getEvidence(TIMEOUT)).credit()).isNotNull();
+
+    alice.await(
+        () ->
+            alice
+                .getNetwork()
+                .revokeReadAccess(
+                    alice.getSigner().signRevocation(shop.getAddress().key()), TIMEOUT));
+
+    assertThatThrownBy(() -> shop.await(() -> reader.getEvidence(TIMEOUT)))
         .hasMessageContaining("has revoked the delegate");
   }
 

@@ -179,7 +179,33 @@ final class GatewayApi {
 
   private void revokeDelegate(HttpExchange exchange) {
     Revocation revocation = Json.decode(exchange.getRequest().body().array(), Revocation.class);
-    forward(exchange, backends.getZone(revocation.terms().channel().zone())::replicas);
+    Address channel = revocation.terms().channel();
+    Backends.Zone zone = backends.getZone(channel.zone());
+    // A first-payment flag means nothing in a sealed zone.
+    if (zone.session().isCurrent() || revocation.terms().delegate().equals(channel.key())) {
+      forward(exchange, zone::replicas);
+      return;
+    }
+    // The watchtowers take it if the silent zone is sealed.
+    HttpRequest request = exchange.getRequest();
+    Reply<Revocation> reply = new JsonReply<>(exchange);
+    front.fetch(
+        zone::watchtowers,
+        new HttpRequest(request.method(), request.path(), Map.of(), Map.of(), request.body()),
+        new Reply<>() {
+          @Override
+          public void succeed(TunnelTopics.ResponsePart part) {
+            reply.succeed(revocation);
+          }
+
+          @Override
+          public void fail(ApiError error) {
+            switch (error.code()) {
+              case BAD_SIGNATURE, WRONG_NETWORK, OVERLOADED -> reply.fail(error);
+              default -> forward(exchange, zone::replicas);
+            }
+          }
+        });
   }
 
   private void readBatch(HttpExchange exchange) {

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked delegate reads nothing at any node, and other readers keep their access. */
 class RevocationTest extends ZoneFixture {
@@ -173,19 +172,80 @@ class RevocationTest extends ZoneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-no-revocation-after-seal.md",
-      withExceptions = AssertionError.class)
   void worksInASealedZone() {
-    cluster.submitClaim(
-        new OperatorOrder(networkId, 0, new OperatorOrder.RetireKey(0))
-            .sign(cluster.getOperatorKey()));
-    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    sealZone();
 
     revokeDelegate(merchant, revokedKey);
 
     HttpRequest read = createRead("/credits", Map.of(), revokedKey);
     assertThat(cluster.fetch(watchtowers.getFirst().getNodeId(), read).status()).isEqualTo(401);
+  }
+
+  @Test
+  void holdsAfterASealAtAWatchtowerThatMissedIt() {
+    sealZone();
+    Host third = watchtowers.getLast();
+    network.partition(List.of(third), watchtowers.subList(0, 2));
+    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(200);
+    network.heal();
+
+    assertThat(readCredits(third, revokedKey, "current")).isEqualTo(401);
+    assertThat(readCredits(third, otherKey, "current")).isEqualTo(200);
+  }
+
+  @Test
+  void holdsAfterASealOnceEveryWatchtowerHasANewDisk() {
+    sealZone();
+    assertThat(revokeDelegate(merchant, revokedKey).status()).isEqualTo(200);
+
+    for (Host watchtower : watchtowers) {
+      watchtower.crash();
+      watchtower.getDrive().wipe();
+      watchtower.start();
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    for (Host watchtower : watchtowers) {
+      assertThat(readCredits(watchtower, revokedKey, "stale")).isEqualTo(401);
+      assertThat(readCredits(watchtower, otherKey, "current")).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void watchtowerNeedsTheSealTheOwnersSignatureAndAPeer() {
+    Host first = watchtowers.getFirst();
+    assertThat(revokeAt(first, merchant.key)).isEqualTo(503);
+    sealZone();
+    assertThat(getErrorCode(createRevocation(merchant.address, revokedKey, revokedKey)))
+        .isEqualTo(ErrorCode.BAD_SIGNATURE);
+    assertThat(readCredits(first, revokedKey, "current")).isEqualTo(200);
+
+    network.partition(List.of(first), watchtowers.subList(1, 3));
+    assertThat(revokeAt(first, merchant.key)).isEqualTo(503);
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(revokeAt(first, merchant.key)).isEqualTo(200);
+    assertThat(revokeAt(first, merchant.key)).isEqualTo(429);
+  }
+
+  private void sealZone() {
+    cluster.submitClaim(
+        new OperatorOrder(networkId, 0, new OperatorOrder.RetireKey(0))
+            .sign(cluster.getOperatorKey()));
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private int revokeAt(Host watchtower, SigningKey signer) {
+    return cluster
+        .fetch(watchtower.getNodeId(), createRevocation(merchant.address, revokedKey, signer))
+        .status();
+  }
+
+  private int readCredits(Host watchtower, SigningKey delegate, String consistency) {
+    HttpRequest read = createRead("/credits", Map.of("consistency", consistency), delegate);
+    return cluster.fetch(watchtower.getNodeId(), read).status();
   }
 
   private void assertOnlyOtherKeyReads() {

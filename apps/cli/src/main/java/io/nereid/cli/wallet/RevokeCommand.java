@@ -25,7 +25,7 @@ final class RevokeCommand implements Callable<Integer> {
     PublicKey key = Address.parse(delegate).key();
     Revocation revocation = options.unlock().signRevocation(key);
     try (Connection connection = options.connect()) {
-      connection.await(() -> connection.getNetwork().revokeDelegate(revocation, options.timeout));
+      connection.await(() -> connection.getNetwork().revokeReadAccess(revocation, options.timeout));
     }
     output.printResult(revocation, "Revoked " + delegate + ". A new delegation needs another key.");
     return 0;

@@ -12,6 +12,12 @@ import io.nereid.protocol.core.SigningKey;
 public record Revocation(Terms terms, Signature signature) {
   /** What the owner signs. */
   public record Terms(Hash networkId, Address channel, PublicKey delegate) {
+    public ApiError toNetworkError(Hash expectedNetworkId) {
+      return ApiError.of(
+          ErrorCode.WRONG_NETWORK,
+          "terms.network_id is %s, expected %s".formatted(networkId, expectedNetworkId));
+    }
+
     /** Returns the answer to the delegate's reads. */
     public ApiError toReadError() {
       return ApiError.of(
@@ -22,6 +28,12 @@ public record Revocation(Terms terms, Signature signature) {
 
   public static Revocation sign(Terms terms, SigningKey ownerKey) {
     return new Revocation(terms, ownerKey.sign(Domain.REVOCATION, terms));
+  }
+
+  public ApiError toSignatureError() {
+    return ApiError.of(
+        ErrorCode.BAD_SIGNATURE,
+        "signature is not a signature of " + terms.channel() + " on terms");
   }
 
   public void addTo(SignatureBatch batch) {

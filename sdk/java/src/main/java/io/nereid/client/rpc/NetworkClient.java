@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.client.ZoneSealedException;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -221,6 +222,22 @@ public final class NetworkClient {
         servers.selector(),
         timeout,
         () -> servers.postJson("/v1/revocations", revocation, Revocation.class, timeout));
+  }
+
+  /** Like {@link #revokeDelegate}, but in a sealed zone its watchtowers store the revocation. */
+  public CompletableFuture<Revocation> revokeReadAccess(Revocation revocation, Duration timeout) {
+    Deadline deadline = Deadline.after(loop, timeout);
+    return revokeDelegate(revocation, timeout)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof ZoneSealedException
+                    ? preferGateways(getWatchtowers(revocation.terms().channel().zone()))
+                        .postJson(
+                            "/v1/revocations",
+                            revocation,
+                            Revocation.class,
+                            deadline.getRemaining())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns {@code zone} if the known topology has it. */

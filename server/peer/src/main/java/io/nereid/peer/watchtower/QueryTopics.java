@@ -35,6 +35,7 @@ public final class QueryTopics {
   public static final Codec<BlockId> BLOCK_ID = Codec.of(BlockId.class);
 
   public static final Codec<LinkCredits> LINK_CREDITS = Codec.of(LinkCredits.class);
+  public static final Codec<RevocationPage> REVOCATION_PAGE = Codec.of(RevocationPage.class);
 
   /** The receiver gives no answer unless it can start the read within {@code timeoutMillis}. */
   public record Request(
@@ -103,6 +104,20 @@ public final class QueryTopics {
   /** {@link #IS_REVOKED}. */
   @Variant(33)
   public record FindRevocation(Revocation.Terms terms, long minHeight) implements Query {}
+
+  /** {@link #IS_REVOKED}, once {@code revocation}, of a sealed zone, is durable. */
+  @Variant(34)
+  public record StoreRevocation(Revocation revocation) implements Query {}
+
+  /**
+   * {@link #REVOCATION_PAGE}: the revocations after a zone's seal, from {@code fromPosition} of the
+   * watchtower's log on, or from its start if {@code processId} is not its current one.
+   */
+  @Variant(35)
+  public record ListRevocations(long processId, long fromPosition) implements Query {}
+
+  /** Answers {@link ListRevocations}, and holds the query for the later ones. */
+  public record RevocationPage(List<Revocation> revocations, ListRevocations nextQuery) {}
 
   /**
    * Answers {@link Countersignatures}.

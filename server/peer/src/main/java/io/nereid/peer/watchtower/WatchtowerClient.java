@@ -7,6 +7,7 @@ import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
@@ -185,6 +186,23 @@ public final class WatchtowerClient {
         new QueryTopics.Countersignatures(peerZone, linkSequences),
         priority,
         QueryTopics.LINK_CREDITS::decode,
+        callback);
+  }
+
+  /** Passes on the first answer of any of {@code watchtowers}. */
+  public <T> void queryAny(
+      List<NodeId> watchtowers,
+      int zone,
+      Query query,
+      Codec<T> answerCodec,
+      Consumer<@Nullable T> callback) {
+    dispatcher.send(
+        watchtowers,
+        zone,
+        query,
+        ReadPriority.RESUBMISSION,
+        answerCodec::decode,
+        QUERY_TIMEOUT,
         callback);
   }
 

@@ -71,7 +71,20 @@ final class ArchiveHistory implements ChannelHistory {
   @Override
   public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
     readArchive(
-        terms.channel(), ReadPriority.RESUBMISSION, history -> history.isRevoked(terms), reply);
+        terms.channel(),
+        ReadPriority.RESUBMISSION,
+        history -> history.isRevoked(terms),
+        reply.continueWith(isRevoked -> confirmRevocation(terms, isRevoked, reply)));
+  }
+
+  /** After a seal, this watchtower may be the one of the three that lacks a revocation. */
+  private void confirmRevocation(Revocation.Terms terms, boolean isRevoked, Reply<Boolean> reply) {
+    int zone = terms.channel().zone();
+    if (isRevoked || allowsStale) {
+      reply.succeed(isRevoked);
+    } else {
+      getReader(zone).getRevocations().queryPeer(terms, createCallback(zone, reply));
+    }
   }
 
   @Override

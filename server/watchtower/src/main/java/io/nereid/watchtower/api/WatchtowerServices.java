@@ -56,6 +56,11 @@ public final class WatchtowerServices {
             "GET",
             "/v1/channels/{address}/incoming-debits",
             new IncomingDebitsRoute(reads, history));
+    env.router()
+        .addRoute(
+            "POST",
+            "/v1/revocations",
+            new RevocationRoute(env.loop(), genesis.computeNetworkId(), history));
     env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
     env.router()
         .addRoute(

@@ -25,6 +25,7 @@ import io.nereid.watchtower.store.endpoint.LeaderEndpoint;
 import io.nereid.watchtower.store.endpoint.PublicReader;
 import io.nereid.watchtower.store.endpoint.QueryEndpoint;
 import io.nereid.watchtower.store.endpoint.ReadBarrier;
+import io.nereid.watchtower.store.endpoint.SealedRevocations;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.BlockVerifier;
 import io.nereid.watchtower.store.log.DecodedBlock;
@@ -167,13 +168,14 @@ public final class WatchtowerStore {
     ZoneStore store = new ZoneStore(context, zone, inboxBudget);
     ZoneRepair repair = new ZoneRepair(context, fetcher, store);
     ReadBarrier barrier = new ReadBarrier(context, watchtowers, store);
+    SealedRevocations revocations = new SealedRevocations(context, watchtowers, store);
     AssignedZone assigned =
         new AssignedZone(
             store,
             new LeaderEndpoint(context, store, repair),
             repair,
-            new QueryEndpoint(context, store, barrier),
-            new PublicReader(context, store, barrier),
+            new QueryEndpoint(context, store, barrier, revocations),
+            new PublicReader(context, store, barrier, revocations),
             new LastBlockExchange(context.environment().loop(), ledger, store));
     zones.put(zone, assigned);
     new SnapshotRepair(context, watchtowers, assigned.queries.getSnapshots(), zone).scheduleCheck();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.nereid.peer.api.PageQuery;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.config.Topology;
@@ -150,6 +152,37 @@ class ArchiveFaultTest {
     }
 
     assertThat(measureLogBytes()).isLessThan(MAX_LOG_BYTES);
+  }
+
+  @Test
+  void revocationAfterASealOutlivesItsSegmentAndTheIndex() {
+    leaders.getFirst().releaseBlocks(5);
+    fixture.retireKey();
+    simulation.runFor(StoreFixture.CHALLENGE_WINDOW.plus(TRIM_TIME));
+    SigningKey owner = SigningKey.generate(simulation.getRandom());
+    Revocation.Terms terms =
+        new Revocation.Terms(
+            fixture.genesis.computeNetworkId(),
+            new Address(0, owner.getPublicKey()),
+            fixture.zoneKeys.getFirst().getPublicKey());
+    assertThat(
+            fixture.<Boolean>waitForResult(
+                callback ->
+                    fixture
+                        .getReader(0, 0)
+                        .getRevocations()
+                        .replicateRevocation(Revocation.sign(terms, owner), callback)))
+        .contains(true);
+    long notePosition = getMetric("log_bytes");
+
+    extendHistory(1);
+    extendHistory(1);
+    fixture.watchtowers.stream().skip(1).forEach(Host::crash);
+    restartWithoutIndex();
+    simulation.runFor(TRIM_TIME);
+
+    assertThat(getMetric("trimmed_log_bytes")).isGreaterThan(notePosition);
+    assertThat(fixture.read(0, 0, history -> history.isRevoked(terms))).contains(true);
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
+import io.nereid.watchtower.store.endpoint.PublicReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -122,7 +123,7 @@ final class StoreFixture {
 
   private final SigningKey operatorKey;
   private final Map<NodeId, WatchtowerClient> clients = new HashMap<>();
-  private final Map<NodeId, List<ZoneArchive>> archives = new HashMap<>();
+  private final Map<NodeId, List<PublicReader>> readers = new HashMap<>();
   private final LedgerClient operatorClient;
 
   StoreFixture(long seed) {
@@ -175,7 +176,7 @@ final class StoreFixture {
       case ZONE -> clients.put(node, new WatchtowerClient(environment, topology));
       case WATCHTOWER -> {
         LedgerClient ledger = new LedgerClient(environment, genesis);
-        List<ZoneArchive> opened =
+        List<PublicReader> opened =
             new WatchtowerStore(
                     environment,
                     genesis,
@@ -183,11 +184,12 @@ final class StoreFixture {
                     ledger,
                     options,
                     keyGenerations.getOrDefault(node, 1))
-                .listArchives();
+                .listReaders();
         opened
             .getFirst()
+            .getArchive()
             .addEquivocationListener((first, second) -> equivocations.add(List.of(first, second)));
-        archives.put(node, opened);
+        readers.put(node, opened);
       }
     }
   }
@@ -206,7 +208,11 @@ final class StoreFixture {
   }
 
   ZoneArchive getArchive(int watchtower, int zone) {
-    return Objects.requireNonNull(archives.get(NodeId.ofWatchtower(watchtower))).get(zone);
+    return getReader(watchtower, zone).getArchive();
+  }
+
+  PublicReader getReader(int watchtower, int zone) {
+    return Objects.requireNonNull(readers.get(NodeId.ofWatchtower(watchtower))).get(zone);
   }
 
   ArchiveStatus getStatus(int watchtower) {

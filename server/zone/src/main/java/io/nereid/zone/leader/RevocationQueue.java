@@ -42,11 +42,7 @@ final class RevocationQueue {
 
   void enqueue(Revocation revocation, Reply<Revocation> reply) {
     if (!revocation.terms().networkId().equals(state.getNetworkId())) {
-      reply.fail(
-          ApiError.of(
-              ErrorCode.WRONG_NETWORK,
-              "terms.network_id is %s, expected %s"
-                  .formatted(revocation.terms().networkId(), state.getNetworkId())));
+      reply.fail(revocation.terms().toNetworkError(state.getNetworkId()));
     } else if (!state.getRules().isAtLeast(ExecutionRules.V2)) {
       reply.fail(
           ApiError.ofRetryable(
@@ -96,10 +92,7 @@ final class RevocationQueue {
   private boolean admitOrder(Order order, boolean isSigned, long time) {
     Revocation.Terms terms = order.revocation.terms();
     if (!isSigned) {
-      order.reply.fail(
-          ApiError.of(
-              ErrorCode.BAD_SIGNATURE,
-              "signature is not a signature of " + terms.channel() + " on terms"));
+      order.reply.fail(order.revocation.toSignatureError());
       return false;
     }
     if (revoked.isCachedAsRevoked(terms)) {

@@ -25,8 +25,11 @@ public final class PublicReader {
   private final StoreContext context;
   private final ZoneStore store;
   private final ReadBarrier barrier;
+  private final SealedRevocations revocations;
 
-  public PublicReader(StoreContext context, ZoneStore store, ReadBarrier barrier) {
+  public PublicReader(
+      StoreContext context, ZoneStore store, ReadBarrier barrier, SealedRevocations revocations) {
+    this.revocations = revocations;
     this.context = context;
     this.store = store;
     this.barrier = barrier;
@@ -34,6 +37,10 @@ public final class PublicReader {
 
   public ZoneArchive getArchive() {
     return store.getArchive();
+  }
+
+  public SealedRevocations getRevocations() {
+    return revocations;
   }
 
   /** See {@link ReadBarrier#awaitCurrent}. */

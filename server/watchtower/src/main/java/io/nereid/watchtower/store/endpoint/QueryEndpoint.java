@@ -41,10 +41,16 @@ public final class QueryEndpoint {
   private final StoreContext context;
   private final ReadBarrier barrier;
   private final SnapshotStore snapshots;
+  private final SealedRevocations revocations;
   private final int zone;
   private final int zoneCount;
 
-  public QueryEndpoint(StoreContext context, ZoneStore zoneStore, ReadBarrier barrier) {
+  public QueryEndpoint(
+      StoreContext context,
+      ZoneStore zoneStore,
+      ReadBarrier barrier,
+      SealedRevocations revocations) {
+    this.revocations = revocations;
     this.zoneStore = zoneStore;
     this.tracker = zoneStore.getTracker();
     this.context = context;
@@ -131,6 +137,18 @@ public final class QueryEndpoint {
               (sender.isReplicaOf(zone) ? tracker.isWitness(generation) : tracker.isReadWitness())
                   ? new Bytes(QueryTopics.BLOCK_ID.encode(zoneStore.getChain().getLastId()))
                   : null);
+      case QueryTopics.StoreRevocation(Revocation revocation) ->
+          revocations.storeRevocations(
+              List.of(revocation),
+              isStored ->
+                  responder.accept(
+                      isStored ? new Bytes(QueryTopics.IS_REVOKED.encode(true)) : null));
+      case QueryTopics.ListRevocations list ->
+          revocations.readPage(
+              list,
+              page ->
+                  responder.accept(
+                      page == null ? null : new Bytes(QueryTopics.REVOCATION_PAGE.encode(page))));
       case FindSnapshot(long maxHeight) -> snapshots.findSnapshot(maxHeight, responder);
       case GetChunk get -> snapshots.getChunk(get.snapshot(), get.index(), responder);
       case PutChunk put -> snapshots.putChunk(put, responder);
@@ -148,7 +166,9 @@ public final class QueryEndpoint {
           linkSequences.size() <= PageQuery.MAX_LIMIT
               && linkSequences.stream().allMatch(linkSequence -> linkSequence > 0)
               && (mayReadLink(sender, peerZone) || isWatchtowerOf(sender, peerZone));
-      case QueryTopics.RecoveredHead _, FindSnapshot _, GetChunk _ ->
+      case QueryTopics.StoreRevocation _, QueryTopics.ListRevocations _ ->
+          isWatchtowerOf(sender, zone);
+      case QueryTopics.RecoveredHead _, QueryTopics.FindRevocation _, FindSnapshot _, GetChunk _ ->
           sender.isReplicaOf(zone) || isWatchtowerOf(sender, zone);
       default -> sender.isReplicaOf(zone);
     };

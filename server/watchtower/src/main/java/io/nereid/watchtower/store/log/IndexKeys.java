@@ -51,7 +51,9 @@ public final class IndexKeys {
     /** By transfer id alone: the zone, to the height and entry of its debit or refusal. */
     TRANSFERS(40),
     /** By channel and delegate: present if the owner has revoked it. */
-    REVOCATIONS(33);
+    REVOCATIONS(33),
+    /** By zone: the log positions of the revocations after its seal. */
+    SEALED_REVOCATIONS(34);
 
     final int tag;
 
@@ -126,7 +128,7 @@ public final class IndexKeys {
   /** The number of keys of {@link Retention#LAST_IS_LOCAL} must not grow with the payments. */
   private static Retention getRetention(Kind kind) {
     return switch (kind) {
-      case BLOCKS, REPLACEMENTS, EVIDENCE -> Retention.NONE;
+      case BLOCKS, REPLACEMENTS, EVIDENCE, SEALED_REVOCATIONS -> Retention.NONE;
       case PAYMENTS, DEPOSITS, REFUNDS, TRANSFERS -> Retention.ARCHIVED;
       case STATES,
           CREDITS,

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.log;
 
 import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -9,13 +10,14 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.index.RecordArray;
+import java.util.Map;
 
 /**
  * A record of the block log that is not a block. A block is stored as it arrived, starting with its
  * format version; the format versions of notes start at 129.
  */
 public sealed interface LogNote {
-  int FORMAT_VERSION = 129;
+  int FORMAT_VERSION = 130;
 
   /** The chain up to {@code block} is actionable. */
   @Variant(1)
@@ -32,6 +34,10 @@ public sealed interface LogNote {
   /** Follows each large block. The block is readable without it, but only as a whole. */
   @Variant(4)
   record Outline(BlockOutline outline) implements LogNote {}
+
+  /** A revocation in a sealed zone, which signs no block for it. It never leaves the log. */
+  @Variant(5)
+  record SealedRevocation(Revocation revocation) implements LogNote {}
 
   /** The last element of a channel's chain, retained when its block left the log. */
   sealed interface Evidence {
@@ -61,7 +67,9 @@ public sealed interface LogNote {
   }
 
   static LogNote decode(byte[] record) {
-    return Codec.of(LogNote.class).withVersion(FORMAT_VERSION).decode(record);
+    // Version 129 only lacks SealedRevocation.
+    Codec<LogNote> codec = Codec.of(LogNote.class);
+    return codec.withVersion(FORMAT_VERSION, Map.of(129, codec::read)).decode(record);
   }
 
   default byte[] encode() {
@@ -86,6 +94,12 @@ public sealed interface LogNote {
             position,
             position,
             0);
+      }
+      case SealedRevocation(Revocation revocation) -> {
+        int zone = revocation.terms().channel().zone();
+        records.add(keys.getRevocationKey(revocation.terms()), position, position, 0);
+        records.add(
+            keys.getZoneKey(IndexKeys.Kind.SEALED_REVOCATIONS, zone), position, position, 0);
       }
       case Released _, BooksAt _, Outline _ -> {}
     }

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.store.read;
 
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
@@ -12,6 +13,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.index.IndexEntry;
+import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.log.BlockOutline;
 import io.nereid.watchtower.store.log.BlockStore;
@@ -21,7 +23,9 @@ import io.nereid.watchtower.store.log.IndexKeys.Kind;
 import io.nereid.watchtower.store.log.LogNote;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -318,6 +322,21 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     return isArchived(entry.location())
         ? findNote(Kind.EVIDENCE, entry.location(), entry.offset())
         : null;
+  }
+
+  /** Returns up to {@code limit} of the revocations after the seal, by their log positions. */
+  public NavigableMap<Long, Revocation> readSealedRevocations(long fromPosition, int limit) {
+    NavigableMap<Long, Revocation> revocations = new TreeMap<>();
+    IndexKey key = keys.getZoneKey(Kind.SEALED_REVOCATIONS, zone);
+    long position = Math.max(fromPosition, store.getTrimPoint().position());
+    for (IndexEntry entry;
+        revocations.size() < limit && (entry = index.findCeiling(key, position)) != null; ) {
+      if (readNote(entry.location()) instanceof LogNote.SealedRevocation(Revocation revocation)) {
+        revocations.put(entry.location(), revocation);
+      }
+      position = entry.location() + 1;
+    }
+    return revocations;
   }
 
   private @Nullable LogNote findNote(Kind kind, long... qualifiers) {

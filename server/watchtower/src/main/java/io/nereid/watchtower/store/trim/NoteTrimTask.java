@@ -56,6 +56,8 @@ final class NoteTrimTask implements TrimTask {
       } else if (note instanceof LogNote.Evidence evidence
           && policies.apply(evidence.getInclusion().header().zone()).isLatest(evidence)) {
         notes.add(note);
+      } else if (note instanceof LogNote.SealedRevocation) {
+        notes.add(note);
       }
     }
     copiesByZone

@@ -1,0 +1,113 @@
+package io.nereid.watchtower.api;
+
+import io.nereid.peer.api.JsonReply;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Router;
+import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.store.endpoint.SealedRevocations;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** {@code POST /v1/revocations} for a sealed zone. Owned by the event loop. */
+final class RevocationRoute implements Router.Handler {
+  /** Bounds what one owner adds to the log. All channels without a credit count as one. */
+  private static final int INTERVAL_MILLIS = 100;
+
+  private enum Admission {
+    BAD_SIGNATURE,
+    OPEN_CHANNEL,
+    UNOPENED_CHANNEL
+  }
+
+  private final EventLoop loop;
+  private final Hash networkId;
+  private final ArchiveHistory history;
+
+  /** The open channels that revoked in the last interval, and an empty value for the others. */
+  private final Set<Optional<Address>> recentChannels = new HashSet<>();
+
+  RevocationRoute(EventLoop loop, Hash networkId, ArchiveHistory history) {
+    this.loop = loop;
+    this.networkId = networkId;
+    this.history = history;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange, List<String> path) {
+    Revocation revocation = Json.decode(exchange.getRequest().body().array(), Revocation.class);
+    Address channel = revocation.terms().channel();
+    if (!revocation.terms().networkId().equals(networkId)) {
+      throw new ApiException(revocation.terms().toNetworkError(networkId));
+    }
+    if (!history.getArchive(channel.zone()).getStatus().sealed()) {
+      throw new ApiException(
+          ArchiveHistory.createUnavailableError(
+              "zone " + channel.zone() + " is not sealed, so its leader takes revocations"));
+    }
+    SealedRevocations revocations = history.getReader(channel.zone()).getRevocations();
+    Reply<Revocation> reply = new JsonReply<>(exchange);
+    history.<Admission>readStale(
+        channel.zone(),
+        channel,
+        zoneHistory ->
+            revocations.isValid(revocation)
+                ? classifyChannel(zoneHistory, channel)
+                : Admission.BAD_SIGNATURE,
+        reply.continueWith(
+            admission -> {
+              if (admission == Admission.BAD_SIGNATURE) {
+                reply.fail(revocation.toSignatureError());
+              } else if (!tryAcquireRate(
+                  Optional.of(channel).filter(_ -> admission == Admission.OPEN_CHANNEL))) {
+                reply.fail(
+                    ApiError.ofRetryable(
+                        ErrorCode.OVERLOADED,
+                        "too many revocations are in progress",
+                        INTERVAL_MILLIS));
+              } else {
+                replicateRevocation(revocations, revocation, reply);
+              }
+            }));
+  }
+
+  private static Admission classifyChannel(ZoneHistory zoneHistory, Address channel) {
+    return zoneHistory.findCreditHead(channel) > 0
+        ? Admission.OPEN_CHANNEL
+        : Admission.UNOPENED_CHANNEL;
+  }
+
+  private boolean tryAcquireRate(Optional<Address> channel) {
+    boolean isAcquired = recentChannels.add(channel);
+    if (isAcquired) {
+      loop.schedule(Duration.ofMillis(INTERVAL_MILLIS), () -> recentChannels.remove(channel));
+    }
+    return isAcquired;
+  }
+
+  private static void replicateRevocation(
+      SealedRevocations revocations, Revocation revocation, Reply<Revocation> reply) {
+    revocations.replicateRevocation(
+        revocation,
+        isReplicated -> {
+          if (isReplicated) {
+            reply.succeed(revocation);
+          } else {
+            reply.fail(
+                ArchiveHistory.createUnavailableError(
+                    "no two watchtowers have stored the revocation yet"));
+          }
+        });
+  }
+}
