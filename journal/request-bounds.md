@@ -77,6 +77,7 @@ senders paid 200 times a second across all zones. It called each route that `doc
 Concurrent large reads were shed with 429, and one with 503 after 1.3 s. Resident memory peaked at 1.6 GiB, in the gateway. An earlier run, before the last fixes, had the same outcome.
 
 **Found.** The docs lacked the 16 KiB of a single transfer, and gave 1,000 instead of 2,000 for the ledger's pages. In both runs the gateway admitted a 257th stream of a chain with thousands of credits, while the
-other 256 were not being read. On an idle chain it refused it. That it had closed a stalled one is likely, and was not checked.
+other 256 were not being read. On an idle chain it refused it. A later run showed why: it had closed stalled ones at its bound on unsent bytes, and their sockets still held 1,024 records.
+Of 257 unread streams of 4,096 credits, at most 38 were open at once.
 
 **Not covered.** TLS, HTTP/2, a valid support lookup, the route `incoming-debits`, the largest claims other than deposits, a full page of exits, and the merchant server.
