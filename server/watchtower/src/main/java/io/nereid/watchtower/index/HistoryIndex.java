@@ -93,7 +93,7 @@ public final class HistoryIndex {
     this.summary = manifest.summary() == null ? null : storage.openRun(manifest.summary());
     manifest.rebuilds().forEach(rebuilds::saveProgress);
     runs.stream()
-        .filter(run -> rebuilds.hasProgress(run) && !run.getDescriptor().isOutdated())
+        .filter(run -> rebuilds.hasProgress(run) && !run.getDescriptor().isIncomplete())
         .forEach(run -> run.markDamaged("a restart interrupted the rebuild of " + run.getPath()));
     writeManifestBlocking(); // Repairs a copy that is old, damaged or missing.
     deleteUnusedFiles();
@@ -251,6 +251,11 @@ public final class HistoryIndex {
     return streamAllRuns().filter(Run::isDamaged).map(Run::getPath).findFirst().orElse(null);
   }
 
+  /** Returns the blocks for which the index of the archive omits their zones. */
+  public List<LostBlock> listLostBlocks() {
+    return runs.isEmpty() ? List.of() : runs.getFirst().getDescriptor().lostBlocks();
+  }
+
   /** Returns how many runs of an earlier release await their rebuild. */
   public long countOutdatedRuns() {
     return runs.stream().filter(run -> run.getDescriptor().isOutdated()).count();
@@ -372,6 +377,7 @@ public final class HistoryIndex {
     return summary == null
             || summary.isDamaged()
             || !summary.getDescriptor().boundary().equals(getArchivedBoundary())
+            || !summary.getDescriptor().lostBlocks().equals(listLostBlocks())
         ? null
         : summary;
   }
@@ -460,7 +466,19 @@ public final class HistoryIndex {
   /** Names a new run, whose size is known once it is written. */
   Run.Descriptor describeRun(int level, boolean isArchived, Bytes boundary) {
     return new Run.Descriptor(
-        loop.getRandom().nextLong(Long.MAX_VALUE), level, 0, 0, isArchived, boundary, false);
+        loop.getRandom().nextLong(Long.MAX_VALUE),
+        level,
+        0,
+        0,
+        isArchived,
+        boundary,
+        false,
+        List.of());
+  }
+
+  /** Names the summary of the archived runs, once they end at {@code boundary}. */
+  Run.Descriptor describeSummary(Bytes boundary) {
+    return describeRun(0, false, boundary).withLostBlocks(listLostBlocks());
   }
 
   /** {@code installer} receives null if an input turned out to be damaged. */

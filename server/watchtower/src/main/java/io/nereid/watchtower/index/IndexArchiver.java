@@ -79,7 +79,7 @@ public final class IndexArchiver {
     if (inputs.isEmpty() || index.findSummary() != null || !index.tryLockRuns(inputs)) {
       return false;
     }
-    Run.Descriptor descriptor = index.describeRun(0, false, index.getArchivedBoundary());
+    Run.Descriptor descriptor = index.describeSummary(index.getArchivedBoundary());
     runJob(
         inputs,
         view -> writeSummary(descriptor, inputs, suffixStartFinder.apply(view)),
@@ -102,7 +102,7 @@ public final class IndexArchiver {
     }
     List<Run> summarized = Stream.concat(Stream.ofNullable(summary), moved.stream()).toList();
     Run.Descriptor copyDescriptor = index.describeRun(0, true, boundary).withInputs(moved);
-    Run.Descriptor summaryDescriptor = index.describeRun(0, false, boundary);
+    Run.Descriptor summaryDescriptor = index.describeSummary(boundary);
     runJob(
         moved,
         view ->

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.archive.ObjectStore;
 import io.nereid.watchtower.index.IndexKey.Retention;
 import java.util.ArrayList;
@@ -35,6 +36,52 @@ public final class IndexView implements AutoCloseable {
     localSources.addAll(tables);
     for (Run run : runs.reversed()) {
       (run.getDescriptor().isArchived() ? archivedSources : localSources).add(run);
+    }
+  }
+
+  /** Shares the runs of {@code view}, except the oldest and the summary, which lack a zone. */
+  private IndexView(IndexView view, int lackingZone) {
+    this.runs = view.runs;
+    this.summary = null;
+    this.archive = view.archive;
+    localSources.addAll(view.localSources);
+    archivedSources.addAll(view.archivedSources);
+    archivedSources.set(archivedSources.size() - 1, new MissingSource(lackingZone));
+  }
+
+  /** Stands for a run in the reads of a zone that it omits. */
+  private record MissingSource(int zone) implements EntrySource {
+    @Override
+    public IndexEntry findFloor(IndexKey key, long sequence) {
+      throw createFailure();
+    }
+
+    @Override
+    public void collectEntries(
+        IndexKey key, long fromSequence, int limit, List<IndexEntry> entries) {
+      throw createFailure();
+    }
+
+    CorruptDataException createFailure() {
+      return new CorruptDataException(
+          "the index of the archive omits zone " + zone + ", which has a lost block");
+    }
+  }
+
+  /** Returns the view for the keys of {@code zone}. It is valid until this one is closed. */
+  public IndexView selectZone(int zone) {
+    return lacksZone(zone) ? new IndexView(this, zone) : this;
+  }
+
+  public boolean lacksZone(int zone) {
+    return !runs.isEmpty() && runs.getFirst().getDescriptor().lacksZone(zone);
+  }
+
+  /** Throws if the absence of a key that names no zone proves nothing. */
+  public void requireAllZones() {
+    if (!runs.isEmpty() && !runs.getFirst().getDescriptor().lostBlocks().isEmpty()) {
+      throw new MissingSource(runs.getFirst().getDescriptor().lostBlocks().getFirst().zone())
+          .createFailure();
     }
   }
 

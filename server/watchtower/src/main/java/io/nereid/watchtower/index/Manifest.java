@@ -63,7 +63,7 @@ record Manifest(
       long id, int level, long recordCount, long byteCount, boolean isArchived, Bytes boundary) {
     Run.Descriptor toDescriptor(boolean isOutdated) {
       return new Run.Descriptor(
-          id, level, recordCount, byteCount, isArchived, boundary, isOutdated);
+          id, level, recordCount, byteCount, isArchived, boundary, isOutdated, List.of());
     }
   }
 

@@ -20,6 +20,8 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
    * @param boundary the owner's, from the last flush that the run contains
    * @param isOutdated some records were derived by an earlier release, which omitted keys. The run
    *     is readable, and is rebuilt in the background.
+   * @param lostBlocks the run answers nothing about their zones. Only the oldest archived run,
+   *     which is never merged, and its summary can have any.
    */
   record Descriptor(
       long id,
@@ -28,17 +30,32 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
       long byteCount,
       boolean isArchived,
       Bytes boundary,
-      boolean isOutdated) {
+      boolean isOutdated,
+      List<LostBlock> lostBlocks) {
     Descriptor withSize(long newRecordCount, long newByteCount) {
       return new Descriptor(
-          id, level, newRecordCount, newByteCount, isArchived, boundary, isOutdated);
+          id, level, newRecordCount, newByteCount, isArchived, boundary, isOutdated, lostBlocks);
+    }
+
+    Descriptor withLostBlocks(List<LostBlock> blocks) {
+      return new Descriptor(
+          id, level, recordCount, byteCount, isArchived, boundary, isOutdated, List.copyOf(blocks));
+    }
+
+    boolean lacksZone(int zone) {
+      return lostBlocks.stream().anyMatch(block -> block.zone() == zone);
+    }
+
+    /** Returns whether the run is readable, but lacks records that a rebuild would add. */
+    boolean isIncomplete() {
+      return isOutdated || !lostBlocks.isEmpty();
     }
 
     /** Returns the descriptor for a run that holds the records of {@code inputs}. */
     Descriptor withInputs(List<Run> inputs) {
       boolean hasOutdatedInput = inputs.stream().anyMatch(run -> run.descriptor.isOutdated);
       return new Descriptor(
-          id, level, recordCount, byteCount, isArchived, boundary, hasOutdatedInput);
+          id, level, recordCount, byteCount, isArchived, boundary, hasOutdatedInput, lostBlocks);
     }
 
     String formatId() {

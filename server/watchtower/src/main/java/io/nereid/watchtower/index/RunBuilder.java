@@ -19,7 +19,8 @@ public final class RunBuilder {
    * The rebuild of run {@code runId} has written its records up to {@code boundary} to {@code
    * parts}.
    */
-  record Progress(long runId, List<Run.Descriptor> parts, Bytes boundary) {}
+  record Progress(
+      long runId, List<Run.Descriptor> parts, Bytes boundary, List<LostBlock> lostBlocks) {}
 
   private final IndexStorage storage;
   private final Run damagedRun;
@@ -36,6 +37,7 @@ public final class RunBuilder {
   /** The merged parts. The stored manifest may still name them, so the index deletes them. */
   private final List<Run> obsoleteParts = new ArrayList<>();
 
+  private final List<LostBlock> lostBlocks;
   private boolean hasNewParts;
   private @Nullable Progress unsavedProgress;
 
@@ -43,6 +45,7 @@ public final class RunBuilder {
     this.storage = storage;
     this.damagedRun = damagedRun;
     this.startBoundary = start.boundary();
+    this.lostBlocks = new ArrayList<>(start.lostBlocks());
     start.parts().forEach(part -> parts.add(storage.openRun(part)));
     this.maxTableRecords = maxTableRecords;
     this.random = new SplittableRandom(seed);
@@ -59,6 +62,22 @@ public final class RunBuilder {
 
   Run getDamagedRun() {
     return damagedRun;
+  }
+
+  /**
+   * Returns the blocks without one of which a rebuild would change nothing; empty if it must start.
+   */
+  public List<LostBlock> listAwaitedBlocks() {
+    return damagedRun.isDamaged() ? List.of() : damagedRun.getDescriptor().lostBlocks();
+  }
+
+  /**
+   * Omits the zone of {@code block} from the new run, unless the old one has any use for that zone.
+   */
+  public boolean tryOmitZone(LostBlock block) {
+    Run.Descriptor old = damagedRun.getDescriptor();
+    boolean wasNeverWritten = old.isArchived() && old.recordCount() > 0 && old.byteCount() == 0;
+    return (wasNeverWritten || old.lacksZone(block.zone())) && lostBlocks.add(block);
   }
 
   /** The sequences of each key must ascend. */
@@ -107,7 +126,8 @@ public final class RunBuilder {
           new Progress(
               damagedRun.getDescriptor().id(),
               parts.stream().map(Run::getDescriptor).toList(),
-              boundarySupplier.get());
+              boundarySupplier.get(),
+              List.copyOf(lostBlocks));
     }
   }
 
@@ -133,7 +153,7 @@ public final class RunBuilder {
     if (table.size() > 0) {
       writeTable();
     }
-    if (parts.isEmpty()) {
+    if (parts.isEmpty() && lostBlocks.isEmpty()) {
       return null;
     }
     mergeParts(0, damagedRun.getDescriptor().level());
@@ -172,6 +192,7 @@ public final class RunBuilder {
         0,
         damagedRun.getDescriptor().isArchived(),
         getEndBoundary(),
-        false);
+        false,
+        List.copyOf(lostBlocks));
   }
 }

@@ -26,7 +26,7 @@ final class RunRebuilds {
    */
   @Nullable Run selectRun(List<Run> runs, Predicate<Run> isEligible) {
     for (Run run : runs.reversed()) {
-      if ((run.isDamaged() || run.getDescriptor().isOutdated())
+      if ((run.isDamaged() || run.getDescriptor().isIncomplete())
           && isEligible.test(run)
           && builders.stream().noneMatch(it -> it.getDamagedRun().isDamaged() == run.isDamaged())) {
         return run;
@@ -39,7 +39,7 @@ final class RunRebuilds {
   RunBuilder.Progress getProgress(Run run, Bytes startBoundary) {
     long runId = run.getDescriptor().id();
     return savedProgress.getOrDefault(
-        runId, new RunBuilder.Progress(runId, List.of(), startBoundary));
+        runId, new RunBuilder.Progress(runId, List.of(), startBoundary, List.of()));
   }
 
   void addBuilder(RunBuilder builder) {

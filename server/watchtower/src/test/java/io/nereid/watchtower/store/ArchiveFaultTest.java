@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
@@ -401,13 +403,39 @@ class ArchiveFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-lost-pack-blocks-index-rebuild.md",
-      withExceptions = AssertionError.class)
   void lostPackDoesNotKeepAnotherZoneFromBeingIndexed() {
     loseAPackAndTheIndex();
 
     assertServesHistory(1);
+  }
+
+  @Test
+  void indexThatOmitsAZoneAnswersNothingAboutItsArchivedBlocks() {
+    DiskImage intactBucket = loseAPackAndTheIndex();
+    Transfer terms =
+        ((Entry.Debit) fixture.zones.getFirst().getBlock(1).entries().getFirst())
+            .transfer()
+            .terms();
+    PageQuery search = new PageQuery(terms.sender(), 1, 1, "unpaid", terms.recipient(), null);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertServesHistory(1);
+      assertThat(fixture.read(0, 0, history -> history.readStates(search))).isEmpty();
+      assertThat(
+              fixture.read(0, 0, history -> history.findStateHead(ScriptedZone.getChannel(0, 99))))
+          .isEmpty();
+      assertThat(fixture.read(0, 1, history -> history.findTransfer(Hash.ZERO) == null)).isEmpty();
+      assertThat(isDisqualified(host)).isTrue();
+      host.losePower();
+      host.start();
+      simulation.runFor(Duration.ofSeconds(15));
+    }
+
+    intactBucket.files().forEach(bucket::writeFile);
+    simulation.runFor(Duration.ofSeconds(90));
+    assertThat(getCheck("data_damaged")).isZero();
+    assertThat(fixture.read(0, 0, history -> history.readStates(search))).isPresent();
+    assertServesHistory(0);
   }
 
   @Test

@@ -63,7 +63,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   BlockReader(int zone, IndexView index, BlockStore store, BlockCache cache) {
     this.store = store;
     this.zone = zone;
-    this.index = index;
+    this.index = index.selectZone(zone);
     this.keys = store.getKeys();
     this.log = store.getLog();
     this.cache = cache;

@@ -86,6 +86,9 @@ public final class HistoryReader implements ZoneHistory {
   @Override
   public @Nullable Position findTransfer(Hash id) {
     IndexEntry entry = index.findLast(keys.getTransferKey(id));
+    if (entry == null) {
+      index.requireAllZones();
+    }
     // The index keeps the transfers of zones that have moved to other watchtowers.
     return entry == null || !context.listAssignedZones().contains((int) entry.sequence())
         ? null

@@ -4,6 +4,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import io.nereid.watchtower.archive.EncodedBlock;
+import io.nereid.watchtower.index.LostBlock;
 import io.nereid.watchtower.index.RunBuilder;
 import io.nereid.watchtower.store.log.BlockStore;
 import io.nereid.watchtower.store.log.DecodedBlock;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +25,11 @@ final class IndexRepair {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRepair.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_PROBED_HEIGHTS = 64;
+
+  /** After this many fetches of one archived block, the other zones no longer wait for it. */
+  private static final int MAX_FETCH_COUNT = 3;
+
+  private static final Duration LOST_BLOCK_PERIOD = Duration.ofSeconds(5);
 
   private final EventLoop loop;
   private final BlockStore store;
@@ -41,8 +48,42 @@ final class IndexRepair {
   void tick() {
     RunBuilder builder = store.getIndex().startRebuild(maxTableRecords);
     if (builder != null) {
-      scanNext(builder, new RunScan(builder, store.getLog(), store.getKeys()), List.of());
+      waitForLostBlock(builder, 0);
     }
+  }
+
+  /** Starts the scan once a block that the last one lacked is back. It probes each in turn. */
+  private void waitForLostBlock(RunBuilder builder, int probeCount) {
+    Runnable startScan =
+        () -> scanNext(builder, new RunScan(builder, store.getLog(), store.getKeys()), List.of());
+    List<LostBlock> awaited = builder.listAwaitedBlocks();
+    LostBlock block = awaited.isEmpty() ? null : awaited.get(probeCount % awaited.size());
+    if (block == null || !assignedZones.contains(block.zone())) {
+      startScan.run();
+      return;
+    }
+    AtomicBoolean isArchived = new AtomicBoolean();
+    loop.runBlocking(
+        () -> {
+          try {
+            isArchived.set(store.getArchive().findBlock(block.zone(), block.height()) != null);
+          } catch (ArchiveUnavailableException e) {
+            // The health check reports it.
+          }
+        },
+        () ->
+            fetcher.fetchBlocks(
+                block.zone(),
+                block.height(),
+                block.height(),
+                blocks -> {
+                  if (isArchived.get() || !blocks.isEmpty()) {
+                    startScan.run();
+                  } else {
+                    loop.schedule(
+                        LOST_BLOCK_PERIOD, () -> waitForLostBlock(builder, probeCount + 1));
+                  }
+                }));
   }
 
   private void scanNext(RunBuilder builder, RunScan scan, List<DecodedBlock> fetchedBlocks) {
@@ -168,7 +209,12 @@ final class IndexRepair {
         gap.fromHeight(),
         gap.toHeight(),
         blocks -> {
-          if (blocks.isEmpty() || !store.hasCapacity()) {
+          if (blocks.isEmpty()
+              && scan.countFailedFetch(gap) >= MAX_FETCH_COUNT
+              && builder.tryOmitZone(new LostBlock(gap.zone(), gap.fromHeight()))) {
+            scan.skipZone(gap.zone());
+            scanNext(builder, scan, List.of());
+          } else if (blocks.isEmpty() || !store.hasCapacity()) {
             // The archive may have been repaired in the meantime.
             loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
           } else {

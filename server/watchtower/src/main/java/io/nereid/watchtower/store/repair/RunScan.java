@@ -55,6 +55,8 @@ final class RunScan {
   private final NavigableSet<Long> damagedPositions = new TreeSet<>();
   private final Deque<LogNote.Released> releases = new ArrayDeque<>();
   private boolean hasReachedEnd;
+  private @Nullable Gap unfetchedGap;
+  private int failedFetchCount;
 
   RunScan(RunBuilder builder, RecordLog log, IndexKeys keys) {
     this.builder = builder;
@@ -126,6 +128,13 @@ final class RunScan {
           new StoredBlock(
               block, Objects.requireNonNullElse(damagedPosition, zone.indexedPosition)));
     }
+  }
+
+  /** Records a failed fetch of {@code gap}, and returns how many of it have failed in a row. */
+  int countFailedFetch(Gap gap) {
+    failedFetchCount = gap.equals(unfetchedGap) ? failedFetchCount + 1 : 1;
+    unfetchedGap = gap;
+    return failedFetchCount;
   }
 
   /** Indexes no further block of {@code zone}. */

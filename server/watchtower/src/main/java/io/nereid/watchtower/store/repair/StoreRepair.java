@@ -4,6 +4,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.index.IndexEntry;
+import io.nereid.watchtower.index.LostBlock;
 import io.nereid.watchtower.store.StoreOptions;
 import io.nereid.watchtower.store.quorum.StoreContext;
 import java.time.Duration;
@@ -98,6 +99,7 @@ public final class StoreRepair {
   /** A quorum needs no archived block, and one that a bucket has lost is missing at every node. */
   private boolean affectsQuorum() {
     return context.store().getIndex().findDamagedFile() != null
+        || !context.store().getIndex().listLostBlocks().isEmpty()
         || restorers.values().stream().anyMatch(BlockRestorer::hasLocalDamage);
   }
 
@@ -111,6 +113,11 @@ public final class StoreRepair {
             + entry.getKey()
             + " is unreadable, and is not restored yet";
       }
+    }
+    List<LostBlock> lostBlocks = context.store().getIndex().listLostBlocks();
+    if (!lostBlocks.isEmpty()) {
+      return "the index of the archive omits zone %d until a node supplies its block %d"
+          .formatted(lostBlocks.getFirst().zone(), lostBlocks.getFirst().height());
     }
     String path = context.store().getIndex().findDamagedFile();
     return path == null ? null : path + " is damaged, and is not rebuilt yet";

@@ -107,9 +107,11 @@ public final class LogTrimmer {
   private Map<IndexKey, Long> findUnconfirmedLinkStarts(IndexView view) {
     Map<IndexKey, Long> starts = new HashMap<>();
     for (int zone : context.topology().listAssignedZones(context.getNetwork().getLocalNode())) {
-      starts.putAll(
-          new RetentionPolicy(context.reads().openReader(zone, view), context, 0)
-              .findUnconfirmedLinkStarts());
+      if (!view.lacksZone(zone)) {
+        starts.putAll(
+            new RetentionPolicy(context.reads().openReader(zone, view), context, 0)
+                .findUnconfirmedLinkStarts());
+      }
     }
     return starts;
   }
