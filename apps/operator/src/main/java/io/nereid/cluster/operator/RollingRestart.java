@@ -94,7 +94,9 @@ public final class RollingRestart {
               .filter(problem -> !restarted.contains(findProcess(problem)))
               .toList();
       if (!blockers.isEmpty()) {
-        throw describeRefusal(plan.get(index), blockers);
+        throw listExpiredNodes(health, plan.get(index)).isEmpty()
+            ? describeRefusal(plan.get(index), blockers)
+            : describeExpiry(health, plan.get(index));
       }
     }
     return plan;
@@ -180,13 +182,22 @@ public final class RollingRestart {
         .toList();
   }
 
-  /** Returns whether every node of {@code process} has an expired certificate. */
+  private List<NodeId> listExpiredNodes(NetworkHealth health, String process) {
+    return listFailures(health, process).stream()
+        .filter(problem -> problem.check().equals(HealthCheck.CERTIFICATE_EXPIRED.getLabel()))
+        .map(Problem::node)
+        .toList();
+  }
+
+  /**
+   * A server that took a replica later has certificates of several expiries. Unless all have
+   * expired, the usual checks can still permit its restart, so only {@code allowExpired} counts it.
+   */
   private boolean isExpired(NetworkHealth health, String process) {
-    List<NodeId> expiredNodes =
-        listFailures(health, process).stream()
-            .filter(problem -> problem.check().equals(HealthCheck.CERTIFICATE_EXPIRED.getLabel()))
-            .map(Problem::node)
-            .toList();
+    List<NodeId> expiredNodes = listExpiredNodes(health, process);
+    if (allowExpired) {
+      return !expiredNodes.isEmpty();
+    }
     return topology.listHostedNodes(process).stream()
         .allMatch(
             node ->

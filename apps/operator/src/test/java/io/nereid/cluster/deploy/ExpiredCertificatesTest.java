@@ -13,12 +13,14 @@ import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.VersionRange;
+import io.nereid.simulator.Topologies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A rolling restart of nodes whose certificates have expired. */
@@ -79,6 +81,42 @@ class ExpiredCertificatesTest {
         .hasMessageFindingMatch("local time \\d{4}-")
         .hasMessageContainingAll("was not stopped", EXPIRY_MESSAGE, "--allow-expired");
     assertThat(restartedProcesses).isEmpty();
+  }
+
+  /** Zone 1 was added later, so its certificates are still valid. */
+  @Test
+  void restartsServersThatHaveExpiredAndValidCertificates() {
+    Topology grouped = Topologies.formGroups(Topologies.create(2, 3), 2);
+    List<String> servers =
+        NodeId.listReplicas(0).stream()
+            .map(node -> grouped.getNode(node).getProcessName())
+            .toList();
+    Supplier<NetworkHealth> assessor =
+        () -> {
+          List<Problem> problems = new ArrayList<>();
+          List<NodeStatus> nodes = new ArrayList<>();
+          for (NodeId node : NodeId.listReplicas(0)) {
+            if (restartedProcesses.contains(servers.get(node.index()))) {
+              nodes.add(
+                  new NodeStatus(
+                      node,
+                      "",
+                      null,
+                      new NodeReport(1, 3, VersionRange.SUPPORTED, 2, Hash.ZERO, List.of()),
+                      null));
+            } else {
+              problems.add(new Problem(node, null, "certificate_expired", true, EXPIRY_MESSAGE));
+            }
+          }
+          return new NetworkHealth(problems, List.of(), List.of(), nodes);
+        };
+
+    assertThatThrownBy(() -> new RollingRestart(grouped, assessor).planRestarts(servers))
+        .hasMessageContaining("--allow-expired");
+    new RollingRestart(grouped, assessor, true)
+        .restartProcesses(servers, restartedProcesses::add, Duration.ZERO);
+
+    assertThat(restartedProcesses).isEqualTo(servers);
   }
 
   private void restartProcesses(List<String> names, boolean allowExpired) {
