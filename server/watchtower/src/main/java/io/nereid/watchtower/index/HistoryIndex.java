@@ -93,7 +93,10 @@ public final class HistoryIndex {
     this.summary = manifest.summary() == null ? null : storage.openRun(manifest.summary());
     manifest.rebuilds().forEach(rebuilds::saveProgress);
     runs.stream()
-        .filter(run -> rebuilds.hasProgress(run) && !run.getDescriptor().isIncomplete())
+        .filter(
+            run ->
+                run.getDescriptor().isPlaceholder()
+                    || (rebuilds.hasProgress(run) && !run.getDescriptor().isIncomplete()))
         .forEach(run -> run.markDamaged("a restart interrupted the rebuild of " + run.getPath()));
     writeManifestBlocking(); // Repairs a copy that is old, damaged or missing.
     deleteUnusedFiles();

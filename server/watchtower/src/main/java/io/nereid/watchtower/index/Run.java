@@ -42,6 +42,11 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
           id, level, recordCount, byteCount, isArchived, boundary, isOutdated, List.copyOf(blocks));
     }
 
+    /** Returns whether this only stands for the lost index of the archive. */
+    boolean isPlaceholder() {
+      return isArchived && recordCount > 0 && byteCount == 0;
+    }
+
     boolean lacksZone(int zone) {
       return lostBlocks.stream().anyMatch(block -> block.zone() == zone);
     }

@@ -76,8 +76,7 @@ public final class RunBuilder {
    */
   public boolean tryOmitZone(LostBlock block) {
     Run.Descriptor old = damagedRun.getDescriptor();
-    boolean wasNeverWritten = old.isArchived() && old.recordCount() > 0 && old.byteCount() == 0;
-    return (wasNeverWritten || old.lacksZone(block.zone())) && lostBlocks.add(block);
+    return (old.isPlaceholder() || old.lacksZone(block.zone())) && lostBlocks.add(block);
   }
 
   /** The sequences of each key must ascend. */

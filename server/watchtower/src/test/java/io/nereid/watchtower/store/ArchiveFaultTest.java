@@ -358,6 +358,23 @@ class ArchiveFaultTest {
   }
 
   @Test
+  void lostIndexFailsTheCheckFromEachStartUntilItIsRebuilt() {
+    useBucket();
+    extendHistory(0);
+    isUnwritable = key -> key.contains("/index/watchtower-0/");
+
+    restartWithoutIndex();
+    assertThat(isDisqualified(host)).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+    host.restart();
+    assertThat(isDisqualified(host)).isTrue();
+
+    isUnwritable = _ -> false;
+    simulation.runFor(TRIM_TIME);
+    assertThat(isDisqualified(host)).isFalse();
+  }
+
+  @Test
   void indexRebuildContinuesAfterEachFailedWrite() {
     useBucket();
     extendHistory(0);

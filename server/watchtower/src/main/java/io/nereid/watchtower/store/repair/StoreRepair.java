@@ -41,7 +41,8 @@ public final class StoreRepair {
             (from, to) -> restorers.values().forEach(it -> it.addRange(from, to)));
 
     this.indexRepair = new IndexRepair(context, fetcher, options.flushRecords());
-    this.lastIntactNanos = loop.nanoTime();
+    // Damage that the start finds may be old, and a restart must not look recovered despite it.
+    this.lastIntactNanos = loop.nanoTime() - ALERT_DELAY.toNanos();
     Metrics metrics = context.environment().metrics();
     for (int zone : context.topology().listAssignedZones(context.getNetwork().getLocalNode())) {
       BlockRestorer restorer = new BlockRestorer(context, fetcher, zone);
