@@ -52,6 +52,17 @@ class ConnectivityHealthTest {
   }
 
   @Test
+  void gatewayThatMissesTheLedgerFailsStatusAndStaysReadyForPayments() {
+    simulation.getNetwork().partition(List.of(gateway), List.of(simulation.getHost(NodeId.LEDGER)));
+
+    assertThat(listChecks()).containsExactly("gateway-0 disconnected");
+    assertThat(listUnstoppableProcesses()).containsExactly("gateway-1");
+    assertThat(listGatewayFailures()).isEmpty();
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
   void gatewayThatMissesEveryLeaderIsNotReady() {
     simulation.getNetwork().partition(List.of(gateway), replicas);
     assertThat(listGatewayFailures()).containsExactly("disconnected");

@@ -34,12 +34,14 @@ public final class GatewayNode {
       boolean caughtUp,
       int zonesWithLeader,
       List<Integer> zonesWithoutLeader,
+      boolean ledgerSilent,
       int streams) {}
 
   private final Environment env;
   private final Hash networkId;
   private final GatewayOptions options;
   private final Backends backends;
+  private final LedgerProbe ledgerProbe;
   private final CoreQueue coreQueue;
   private final RateLimiter<InetAddress> clientLimiter;
   private final RateLimiter<Address> readLimiter;
@@ -55,6 +57,7 @@ public final class GatewayNode {
     this.networkId = genesis.computeNetworkId();
     this.options = options;
     this.backends = new Backends(env, topology);
+    this.ledgerProbe = new LedgerProbe(backends.getLedgerHead());
     this.coreQueue = new CoreQueue(env.loop());
     this.clientLimiter =
         new RateLimiter<>(
@@ -75,7 +78,10 @@ public final class GatewayNode {
     GatewayNode node = new GatewayNode(env, genesis, topology, options, isWarm);
     env.router()
         .addRoute(
-            "GET", "/v1/status", (exchange, _) -> Responses.sendJson(exchange, node.getStatus()));
+            "GET",
+            "/v1/status",
+            (exchange, _) ->
+                node.ledgerProbe.probeLedger(() -> Responses.sendJson(exchange, node.getStatus())));
     env.router().addRoute("GET", "/v1/ready", (exchange, _) -> node.sendReadiness(exchange));
     Metrics metrics = env.metrics();
     metrics.registerHealthCheck(
@@ -156,6 +162,7 @@ public final class GatewayNode {
         isWarm.getAsBoolean(),
         zones.size() - zonesWithoutLeader.size(),
         zonesWithoutLeader,
+        ledgerProbe.isLedgerSilent(),
         zones.stream().mapToInt(zone -> zone.session().countSubscribers()).sum());
   }
 

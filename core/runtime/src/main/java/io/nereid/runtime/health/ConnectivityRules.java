@@ -43,9 +43,11 @@ final class ConnectivityRules {
     List<Problem> problems = new ArrayList<>();
     replicasByZone.values().forEach(replicas -> checkReplicas(replicas, problems));
     problems.addAll(listRouteProblems(nodes, problems));
+    boolean isLedgerReady =
+        nodes.stream().anyMatch(node -> node.name().equals(NodeId.LEDGER) && node.isReady());
     for (NodeStatus node : nodes) {
       node.findStatus(NodeId.Role.GATEWAY, JsonNode.class)
-          .ifPresent(status -> checkGateway(node.name(), status, leaders, problems));
+          .ifPresent(status -> checkGateway(node.name(), status, leaders, isLedgerReady, problems));
       node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class).stream()
           .flatMap(status -> status.zones().stream())
           .filter(zone -> zone.state() == WatchtowerStatus.State.ACCEPTING)
@@ -109,7 +111,11 @@ final class ConnectivityRules {
   }
 
   private static void checkGateway(
-      NodeId node, JsonNode status, Map<Integer, ReplicaStatus> leaders, List<Problem> out) {
+      NodeId node,
+      JsonNode status,
+      Map<Integer, ReplicaStatus> leaders,
+      boolean isLedgerReady,
+      List<Problem> out) {
     List<Integer> zones =
         status.path("zones_without_leader").values().stream()
             .map(JsonNode::asInt)
@@ -117,6 +123,8 @@ final class ConnectivityRules {
             .toList();
     if (!zones.isEmpty()) {
       out.add(createProblem(node, null, "does not hear the leaders of the zones " + zones));
+    } else if (isLedgerReady && status.path("ledger_silent").asBoolean(false)) {
+      out.add(createProblem(node, null, "does not hear the ledger, so it can file no exit"));
     }
   }
 
