@@ -154,12 +154,7 @@ class GatewayIT {
   @Test
   void servesARenewedPublicCertificateToItsNameOnly() throws Exception {
     for (int renewal = 0; renewal < 2; renewal++) {
-      TlsCredentials issued =
-          PUBLIC_AUTHORITY.issue(GATEWAY, List.of(PUBLIC_HOST), Instant.now(), Duration.ofDays(1));
-      SecretFiles.write(
-          config.path().resolve("public.key"),
-          Pem.encode(issued.key()).getBytes(StandardCharsets.UTF_8));
-      Files.writeString(config.path().resolve("public.crt"), Pem.encode(issued.certificate()));
+      TlsCredentials issued = installPublicCertificate(Instant.now());
 
       while (!connect(createTls(), PUBLIC_HOST)
           .getPeerCertificates()[0]
@@ -170,6 +165,40 @@ class GatewayIT {
 
     assertThat(connect(createTls(), "other.example.com").getPeerCertificates()[0])
         .isEqualTo(config.readCredentials(cluster.getClientConfig()).certificate());
+  }
+
+  @Test
+  void isNotReadyWhileItsPublicCertificateIsExpired() throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(createTls()).build()) {
+      installPublicCertificate(Instant.now().minus(Duration.ofDays(2)));
+      try {
+        assertThat(waitForReadiness(client, 503)).contains("public.crt expired");
+      } finally {
+        installPublicCertificate(Instant.now());
+        waitForReadiness(client, 200);
+      }
+    }
+  }
+
+  /** Returns the body of the first answer with {@code status}. */
+  private static String waitForReadiness(HttpClient client, int status) throws Exception {
+    HttpResponse<byte[]> response = send(client, createRequest("/v1/ready"));
+    for (int attempt = 0; attempt < 600 && response.statusCode() != status; attempt++) {
+      Thread.sleep(100);
+      response = send(client, createRequest("/v1/ready"));
+    }
+    assertThat(response.statusCode()).isEqualTo(status);
+    return new String(response.body(), StandardCharsets.UTF_8);
+  }
+
+  private static TlsCredentials installPublicCertificate(Instant issuedAt) throws Exception {
+    TlsCredentials issued =
+        PUBLIC_AUTHORITY.issue(GATEWAY, List.of(PUBLIC_HOST), issuedAt, Duration.ofDays(1));
+    SecretFiles.write(
+        config.path().resolve("public.key"),
+        Pem.encode(issued.key()).getBytes(StandardCharsets.UTF_8));
+    Files.writeString(config.path().resolve("public.crt"), Pem.encode(issued.certificate()));
+    return issued;
   }
 
   @Test

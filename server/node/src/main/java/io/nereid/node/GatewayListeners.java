@@ -8,6 +8,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.netty.Descriptors;
 import io.nereid.runtime.netty.HttpLimits;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +62,7 @@ final class GatewayListeners implements HttpListeners {
   private final List<NettyHttpServer> apiServers = new ArrayList<>();
   private final List<NettyHttpServer> streamServers = new ArrayList<>();
   private final Consumer<Throwable> failureHandler;
-  private List<FileTime> certificateVersion = List.of();
+  private volatile List<FileTime> certificateVersion = List.of();
   private long reloadCount;
   private volatile boolean isWarm;
   private volatile long publicExpirySeconds;
@@ -183,5 +185,15 @@ final class GatewayListeners implements HttpListeners {
         "nereid_gateway_certificate_expiry_time_seconds",
         "Unix time at which the certificate that wallets see expires.",
         () -> publicExpirySeconds);
+    metrics.registerHealthCheck(
+        HealthCheck.CERTIFICATE_EXPIRED, this::findPublicExpiry, "file", "public.crt");
+  }
+
+  /** Without a {@code public.crt}, the process's own check covers the certificate. */
+  private @Nullable String findPublicExpiry() {
+    Instant expiry = Instant.ofEpochSecond(publicExpirySeconds);
+    return certificateVersion.isEmpty() || expiry.isAfter(Instant.now())
+        ? null
+        : "public.crt expired at " + expiry + "; replace it and public.key";
   }
 }
