@@ -14,6 +14,10 @@ Found by a model-run review of the tests' history.
 **Cause.** The last state and credit of each of the 210 channels stay in the log, so that exits need no archive. They alone take about 512 KiB. An index file can be archived only after its
 blocks, since reads of the local log must work in an outage too. So both bounds are below what must stay local. Meeting them would make exits depend on the archive.
 
-**Change.** None to the system. `MaintenanceIT` keeps its settings, and the docs state the condition on `local_index_bytes`. The defaults meet it: the log's index is 23 GiB at most, against 80 GiB.
+Moreover, a file is archived only once the limit is exceeded, and a merge adds up to a quarter. In the simulation, with the original settings and 210 channels, the index that must stay local
+was 80 to 104 KiB and the log 404 to 565 KiB, without growth over 5,000 blocks. The higher figures under load probably come from the lag of the trim, which that run did not separate.
+
+**Change.** None to the system. `MaintenanceIT` again waits for twice the limit in the archive, and the docs state the condition on `local_index_bytes`. The defaults meet it: the log's index is 23 GiB at most, against 80 GiB.
 
 **Test.** `LocalDiskUseTest` checks the documented bound, the limit and a quarter, at every sample until twice the limit is archived, with settings that meet the condition.
+With the original settings it checks 160 KiB at every sample, and 128 KiB for the part that must stay local. On real processes a continuous bound would depend on the machine's speed.

@@ -186,12 +186,12 @@ public class MaintenanceIT {
           for (NodeId node : watchtowers) {
 
             Waits.waitUntil(
-                "the archived index of " + node + " is half of the local limit",
+                "the archived index of " + node + " is twice the local limit",
                 () ->
                     findValue(
                             fetchMetrics(cluster, node),
                             "nereid_watchtower_index_bytes{tier=\"archive\"}")
-                        > localIndexBytes / 2);
+                        > 2 * localIndexBytes);
           }
           run.getClients().setSpeed(1);
           for (NodeId node : watchtowers) {
