@@ -1,17 +1,22 @@
-# A zone stops if a replica crashes while another is down (open)
+# A zone stopped if a replica crashed while another was down
 
 Found by a model-run review of the code.
 
-**Symptom.** One replica is down, and a second is killed and restarted with its disk intact. Every zone of their group has no leader until the first returns or is replaced.
+**Symptom.** One replica was down, and a second was killed and restarted with its disk intact. Every zone of their group had no leader until the first returned or was replaced.
 
-**Cause.** A replica cannot tell an old disk from a current one, so `StartupGuard` waits for both peers. That protects P2; see [startup-guard.md](startup-guard.md).
+**Cause.** A replica could not tell an old disk from a current one, so `StartupGuard` waited for both peers. That protects P2.
 
-**Proposal, not built.** Before each vote or acknowledgement, write the term, the log position and the incarnation to tmpfs, which no backup holds. Accept that as the
-replica's own bound if the live peer names the same incarnation. A marker on disk would be restored with the backup. It must survive the simulation with rolled-back
-disks before it lands, and a power loss would still need a fourth member.
+**Fix.** A replica keeps the bound of its promises and its session tokens in `/dev/shm`. If its disk reaches the bound and one peer confirms its token, it needs no other.
+[startup-guard.md](startup-guard.md#a-crash-while-another-replica-is-down) has the rules, the safety argument and the simulation's results.
 
-**Counterexample to a weaker form, by reasoning.** The live peer's incarnation alone is not enough. C runs on host X, stops cleanly and tells A. It moves to host Y, and commits an entry with A while B is
-cut off. It then starts on X again, with the old disk and the old tmpfs, while A is cut off. B still names the first incarnation, so C and B elect a log without that entry. A clean shutdown must
-therefore delete the record before it tells a peer. A delayed probe must not change the incarnation that a peer names, either.
+**Rejected forms.**
 
-**Test.** `DoubleFaultTest.zoneResumesAfterACrashOfOneReplicaWhileAnotherIsDown`, expected to fail.
+- A marker on the disk is restored with the backup.
+- A peer that only names the last incarnation. A delayed probe brings an old name back. And a replica can stop cleanly on X, tell A, run on Y beside A alone, and return to X, where B still names its first incarnation.
+- Two replicas agree to exclude the third. They could not admit it again unless both were running, which is a new outage.
+
+**Tests.** `DoubleFaultTest.zoneResumesAfterACrashOfOneReplicaWhileAnotherIsDown`, `RestartRecordTest`, `TmpfsRestartMemoryTest`, `RandomFaultTest`, and `LocalClusterIT` on real processes.
+Three cases of `StartupGuardTest` asserted the wait after a plain restart. They now assert it after a restart without the record.
+
+**Cost.** One message in peer protocol 3, a write of about 100 bytes to memory for each sync, and a 4 KiB file for each data directory, which stays until the next boot.
+A [reboot still waits](bug-unproven-disks-wait-for-both-peers.md).

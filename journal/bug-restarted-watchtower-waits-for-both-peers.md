@@ -1,14 +1,21 @@
-# A zone stops if a watchtower and two replicas restart while another watchtower is lost (open)
+# A zone stopped if a watchtower and two replicas restarted while another watchtower was lost
 
 Found by a model-run review of the code.
 
-**Symptom.** No leader signs until the lost watchtower is replaced, and an exit can seal the zone meanwhile. Watchtowers that restart during an outage of their zone also
-serve only stale reads.
+**Symptom.** No leader signed until the lost watchtower was replaced, and an exit could seal the zone meanwhile. Watchtowers that restarted during an outage of their zone also
+served only stale reads, even if they restarted one at a time.
 
-**Cause.** A restarted watchtower recovers from a signing leader or from both peers (`ZoneRecovery`). A new leader needs two recovered watchtowers or two replicas that
-have not restarted (`SigningGuard`). Counting a restarted watchtower's head unconditionally allows a double spend after a rollback.
+**Cause.** A restarted watchtower recovers from a signing leader or from both peers (`ZoneRecovery`). A new leader needed two recovered watchtowers or two replicas that
+had not restarted (`ContinuityCheck`). And only a leader could make a watchtower a read witness.
 
-**Proposal, not built.** Keep the acknowledged height and the leader's confirmation in tmpfs, bound to an incarnation that a live peer confirms. A disk that reaches that
-height has recovered. It needs a new peer message.
+**Fix.** Neither half trusts a watchtower's disk.
 
-**Test.** `DoubleFaultTest.zoneResumesAfterRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost`, expected to fail.
+- A replica that [resumes from its record](startup-guard.md#a-crash-while-another-replica-is-down) has forgotten no promise, so it stays continuous. The leader signs, and the watchtower recovers from it as before.
+- A recovered watchtower becomes a read witness once it reaches the heads of both peers, if both are read witnesses. Every released block is on one of them. The query already existed, so dceecdca answers it too.
+
+**Rejected: a record in the watchtower's tmpfs that one peer confirms.** Unlike a replica, a watchtower can join without one of its peers noticing. W crashes on host X. It starts on Y while P is cut off,
+recovers from the leader, and releases a block with Q. Then it returns to X while Q is down. P still confirms X's record, and the two serve reads that lack a final payment, with only one old disk.
+
+**Tests.** `DoubleFaultTest` and `RestartsInOutageTest`, each with a case in which restored disks must still be refused.
+
+**Cost.** A watchtower that no leader confirms queries its peers until they do. Some [restarts still wait](bug-unproven-disks-wait-for-both-peers.md).

@@ -59,9 +59,6 @@ public final class Replica {
   /** Why this replica did not sign when it last led, until another leader makes progress. */
   private @Nullable String chainConflict;
 
-  /** See {@link ContinuityCheck}. */
-  private boolean isContinuous;
-
   Replica(ZoneContext context, Keyring keyring, GroupReplica group, int logGeneration) {
     this.context = context;
     this.keyring = keyring;
@@ -168,7 +165,9 @@ public final class Replica {
       chainConflict = null;
       machine.execute(batch);
     }
-    isContinuous = isContinuous || getLog().isCaughtUp();
+    if (!isContinuous() && getLog().isCaughtUp()) {
+      getLog().setFlag(context.getZone());
+    }
   }
 
   void prepareCheckpoint() {
@@ -302,8 +301,13 @@ public final class Replica {
     guard.start(continuity);
   }
 
+  /** See {@link ContinuityCheck}. */
+  private boolean isContinuous() {
+    return getLog().hasFlag(context.getZone());
+  }
+
   private boolean isContinuousAt(Hash digest) {
-    return isContinuous && getLog().isCaughtUp() && computeDigest().equals(digest);
+    return isContinuous() && getLog().isCaughtUp() && computeDigest().equals(digest);
   }
 
   private void reportConflict(String description) {
