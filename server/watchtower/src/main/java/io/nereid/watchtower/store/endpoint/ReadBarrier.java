@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadBarrier {
   private static final Duration TIMEOUT = Duration.ofMillis(800);
+  private static final Duration CONFIRMATION_RETRY_DELAY = Duration.ofMillis(200);
 
   private final EventLoop loop;
   private final WatchtowerClient client;
@@ -49,6 +50,31 @@ public final class ReadBarrier {
                 loop.execute(this::advanceRounds);
               }
             });
+    context.listPeers(chain.getZone()).forEach(this::scheduleConfirmation);
+  }
+
+  private void scheduleConfirmation(NodeId peer) {
+    loop.schedule(CONFIRMATION_RETRY_DELAY, () -> requestConfirmation(peer));
+  }
+
+  /**
+   * Lets this watchtower become a read witness while the zone has no leader. The query waits for
+   * the recovery, after which the peers form no new quorum with an earlier process.
+   */
+  private void requestConfirmation(NodeId peer) {
+    if (!tracker.isWitness(0)) {
+      scheduleConfirmation(peer);
+    } else if (!tracker.isReadWitness()) {
+      client.queryRecoveredHead(
+          peer,
+          chain.getZone(),
+          head -> {
+            if (head != null) {
+              tracker.receiveWitnessHeight(peer, head.height());
+            }
+            scheduleConfirmation(peer);
+          });
+    }
   }
 
   /**

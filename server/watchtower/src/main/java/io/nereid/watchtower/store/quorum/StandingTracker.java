@@ -161,11 +161,21 @@ public final class StandingTracker {
 
   /**
    * Returns whether this head may show a peer that its reads are current. Watchtowers that were all
-   * restored agree with each other, so only a leader can tell; a sealed zone has none.
+   * restored agree with each other, so only a leader or two read witnesses can tell; a sealed zone
+   * may have neither.
    */
   public boolean isReadWitness() {
+    long height = chain.getSyncedHeight();
     return holdsAttestedBooks()
-        || (isWitness(0) && (isSealed() || recovery.isConfirmedByLeader(chain.getSyncedHeight())));
+        || (isWitness(0)
+            && (isSealed()
+                || recovery.isConfirmedByLeader(height)
+                || recovery.isConfirmedByPeers(height)));
+  }
+
+  /** Takes the answer of a read witness to a query that was sent while {@link #isWitness} held. */
+  public void receiveWitnessHeight(NodeId peer, long height) {
+    recovery.addWitnessHeight(peer, height);
   }
 
   /** Attested books end the chain, so a restart then needs no peer, which may be lost for good. */

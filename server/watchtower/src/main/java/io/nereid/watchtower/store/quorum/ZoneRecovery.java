@@ -15,11 +15,13 @@ final class ZoneRecovery {
 
   private final List<NodeId> peers;
   private final Map<NodeId, Long> peerHeights = new HashMap<>();
+  private final Map<NodeId, Long> witnessHeights = new HashMap<>();
   private long leaderHeight = UNKNOWN;
   private long booksHeight = UNKNOWN;
   private long releasedHeight = UNKNOWN;
   private boolean complete;
   private boolean confirmedByLeader;
+  private boolean confirmedByPeers;
 
   ZoneRecovery(List<NodeId> peers) {
     this.peers = peers;
@@ -28,6 +30,11 @@ final class ZoneRecovery {
   /** Notes the height that {@code peer} had synced after it recognized this process. */
   void addPeerHeight(NodeId peer, long height) {
     peerHeights.merge(peer, height, Math::min);
+  }
+
+  /** Notes the height that {@code peer} held as a read witness, after this recovery had ended. */
+  void addWitnessHeight(NodeId peer, long height) {
+    witnessHeights.merge(peer, height, Math::min);
   }
 
   /** Notes the height that a confirmed leader had signed after this process started. */
@@ -83,6 +90,18 @@ final class ZoneRecovery {
   boolean isConfirmedByLeader(long syncedHeight) {
     confirmedByLeader = confirmedByLeader || syncedHeight >= leaderHeight;
     return confirmedByLeader;
+  }
+
+  /**
+   * Every released block is on one of the two peers. If both have forgotten nothing, they are as
+   * good as a leader. One is not enough: it may lag behind two restored watchtowers.
+   */
+  boolean isConfirmedByPeers(long syncedHeight) {
+    confirmedByPeers =
+        confirmedByPeers
+            || peers.stream()
+                .allMatch(it -> syncedHeight >= witnessHeights.getOrDefault(it, UNKNOWN));
+    return confirmedByPeers;
   }
 
   /**
