@@ -63,7 +63,7 @@ public final class PayoutFile {
   private Int128 total = Int128.ZERO;
 
   private PayoutFile(Options options, PayoutHeader header, PayoutUnits units) {
-    this.layout = new PayoutLayout(header, units, options.batchName != null);
+    this.layout = new PayoutLayout(header, units, options);
     this.options = options;
     this.batchName = options.batchName == null ? null : References.canonicalize(options.batchName);
     this.header = header;

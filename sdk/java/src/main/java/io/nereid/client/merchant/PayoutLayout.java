@@ -1,5 +1,6 @@
 package io.nereid.client.merchant;
 
+import io.nereid.client.Amounts;
 import io.nereid.client.merchant.PayoutHeader.Column;
 import io.nereid.protocol.codec.MalformedException;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class PayoutLayout {
   private final PayoutHeader header;
   private final PayoutUnits units;
   private final boolean hasBatchName;
+  private final Pattern completeAmount;
   private final Pattern splitAmount;
   private final Pattern splitThousands;
   private final int namedCellCount;
@@ -46,11 +48,17 @@ final class PayoutLayout {
   private int minCellCount = Integer.MAX_VALUE;
   private int maxCellCount;
 
-  PayoutLayout(PayoutHeader header, PayoutUnits units, boolean hasBatchName) {
-    this.hasBatchName = hasBatchName;
+  PayoutLayout(PayoutHeader header, PayoutUnits units, PayoutFile.Options options) {
+    this.hasBatchName = options.batchName() != null;
     this.header = header;
     this.units = units;
     String maxDecimals = Integer.toString(Math.max(2, units.getDecimals()));
+    // With a decimal comma, a point before three digits separates thousands.
+    this.completeAmount =
+        Pattern.compile(
+            options.decimalSeparator() == Amounts.DecimalSeparator.COMMA
+                ? ".*\\.\\d{1,2}"
+                : ".*\\.\\d{1,2}|[^.]*\\.\\d{1," + maxDecimals + "}");
     this.splitAmount = Pattern.compile(SPLIT_AMOUNT.replace("%d", maxDecimals));
     this.splitThousands = Pattern.compile(SPLIT_THOUSANDS.replace("%d", maxDecimals));
     List<String> headings = header.headings();
@@ -127,8 +135,8 @@ final class PayoutLayout {
   }
 
   /** An amount with all its decimals is complete, whatever follows it. */
-  private static boolean canShift(List<String> cells, int amountIndex) {
-    return !cells.get(amountIndex).matches(".*\\.\\d{1,2}");
+  private boolean canShift(List<String> cells, int amountIndex) {
+    return !completeAmount.matcher(cells.get(amountIndex)).matches();
   }
 
   private void checkCurrencyCell(int column, String cell, long line) {

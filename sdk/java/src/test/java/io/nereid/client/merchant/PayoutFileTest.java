@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +117,27 @@ class PayoutFileTest {
     currency = new Genesis.Currency("KWD", 3);
     assertThatThrownBy(() -> readPayments(lines.replace('/', '\n'), null))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readsANumberAfterThreeDecimalsByTheSeparator() throws IOException {
+    Amounts amounts = new Amounts(new Genesis.Currency("KWD", 3));
+    Path file =
+        Files.writeString(
+            directory.resolve("payouts.csv"),
+            "recipient,amount,reference,note\n" + FIRST + ",12.125,101,taxi");
+    Function<Amounts.DecimalSeparator, PayoutFile.Options> createOptions =
+        separator -> new PayoutFile.Options(amounts, separator, StandardCharsets.UTF_8, null);
+
+    assertThat(PayoutFile.read(file, createOptions.apply(Amounts.DecimalSeparator.POINT)))
+        .extracting(PayoutRow::payment)
+        .containsExactly(new Payment(FIRST, 12_125, "101"));
+    assertThatThrownBy(
+            () -> PayoutFile.read(file, createOptions.apply(Amounts.DecimalSeparator.UNKNOWN)))
+        .hasMessageContaining("amount '12.125' is ambiguous");
+    assertThatThrownBy(
+            () -> PayoutFile.read(file, createOptions.apply(Amounts.DecimalSeparator.COMMA)))
+        .hasMessageContaining("the amount is '12.125' or '12.125,101'");
   }
 
   @Test
