@@ -6,6 +6,7 @@ import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.SnapshotId;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ final class SnapshotTransfer {
 
   /** One attempt's timeout, so that the download that follows asks a silent watchtower last. */
   private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofMillis(300);
+
+  /** How long a download waits for a chunk before it checks that the snapshot still exists. */
+  private static final Duration RECHECK_DELAY = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final QueryDispatcher dispatcher;
@@ -145,16 +149,30 @@ final class SnapshotTransfer {
       callback.accept(new ZoneSnapshot(id.height(), chunks));
       return;
     }
-    queryChunk(
-        id,
-        chunks.size(),
-        chunk -> {
-          if (chunk == null) {
-            callback.accept(null);
-          } else {
-            chunks.add(chunk.array());
-            downloadChunk(id, chunks, callback);
-          }
-        });
+    ScopedLoop scope = new ScopedLoop(loop);
+    Consumer<@Nullable Bytes> onChunk =
+        scope.bind(
+            chunk -> {
+              scope.cancel();
+              if (chunk == null) {
+                callback.accept(null);
+              } else {
+                chunks.add(chunk.array());
+                downloadChunk(id, chunks, callback);
+              }
+            });
+    queryChunk(id, chunks.size(), onChunk);
+    // A watchtower drops a snapshot when a read finds it damaged, or when a newer one is complete.
+    scope.schedule(
+        RECHECK_DELAY,
+        () ->
+            querySnapshots(
+                id.height(),
+                answers -> {
+                  if (answers.size() == watchtowers.size()
+                      && answers.stream().noneMatch(ids -> ids.contains(id))) {
+                    onChunk.accept(null);
+                  }
+                }));
   }
 }

@@ -142,6 +142,24 @@ class FileFaultTest {
     assertThat(downloadSnapshot().chunks()).containsExactlyElementsOf(snapshot.chunks());
   }
 
+  /** A rebuild races the seal countdown. */
+  @Test
+  void downloadEndsSoonWhenEveryCopyOfTheSnapshotIsDamaged() {
+    for (Host watchtower : fixture.watchtowers) {
+      watchtower.getDrive().listPaths().stream()
+          .filter(path -> FileFault.getKind(path).equals("/snapshots/zone-N/N-N-N"))
+          .forEach(path -> watchtower.getDrive().writeFile(path, new Bytes(new byte[64])));
+    }
+    Duration startTime = simulation.getElapsedTime();
+
+    assertThat(
+            fixture.<ZoneSnapshot>waitForResult(
+                callback -> fixture.getClient(0, 1).downloadSnapshot(0, Long.MAX_VALUE, callback)))
+        .isEmpty();
+    assertThat(simulation.getElapsedTime().minus(startTime)).isLessThan(Duration.ofSeconds(2));
+    assertThat(downloadSnapshot()).isEqualTo(ZoneSnapshot.NONE);
+  }
+
   @Test
   void indexRunOfAnEarlierIndexIsRebuilt() {
     DiskImage beforeRebuild = drive.copyImage();
