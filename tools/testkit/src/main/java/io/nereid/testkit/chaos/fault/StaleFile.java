@@ -46,8 +46,8 @@ public final class StaleFile implements Scenario {
   private static final List<String> LATE_KINDS =
       List.of(
           "generation-N/snapshot-N-N",
-          "archive/N.log",
-          "archive/index/N.run",
+          "archive/network-N/zone-N/N/N-N-N-N.pack",
+          "archive/network-N/index/watchtower-N/N-N.part",
           "snapshots/zone-N/N-N-N",
           "totals/zone-N");
 
