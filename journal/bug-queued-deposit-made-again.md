@@ -8,9 +8,11 @@
 
 **Fix.** `GET /v1/deposits/{id}?queued_by=ACCOUNT` reports a queued one too, and both SDKs wait until it is executed or lost.
 
-**Test.** `MoveTest.movedKeyRepeatsNoDepositThatWaitsInTheQueue`. TypeScript has none.
+That left two calls that both look before either order arrives, since an order's id includes its zone. The ledger now computes an expiring order's id for every zone. While one of those is queued it
+answers `queued` and queues nothing, and once one has executed it rejects the order. Both SDKs then look again, and report the other deposit as a `duplicate`. The first guess was that this needs
+a new order format. It is a policy of admission, so no rule or log changes.
 
-**Cost.** A query parameter. A repeat of a queued deposit to the same zone now reports `duplicate`.
+**Tests.** `MoveTest.movedKeyRepeatsNoDepositThatWaitsInTheQueue` and `simultaneousDepositsInTwoZonesAreMadeOnce`, and `moves-and-exits.test.ts`.
 
-**Open.** An order's id includes its zone, so the ledger executes both if the second call looks before the first order arrives. Closing that needs an id without the zone, which is a new order format.
-`MoveTest.simultaneousDepositsInTwoZonesAreMadeOnce` is expected to fail.
+**Cost.** A query parameter, and a hash for each zone at each submission. A repeat of a queued deposit to the same zone now reports `duplicate`. dceecdca's wallets report the rejection as an error.
+Batches, and the first release's orders that do not expire, are not compared.

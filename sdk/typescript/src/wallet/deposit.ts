@@ -1,6 +1,7 @@
 import type { Channel } from '../client/channel.js';
 import type { CallOptions } from '../client/deadline.js';
 import type { Credit } from '../client/entries.js';
+import { hasErrorCode } from '../client/http.js';
 import { Ledger, pollLedger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
@@ -46,25 +47,38 @@ export async function depositOnce(
   const candidates = zones.flatMap((_, candidateZone) =>
     spellings.map((spelling) => createOrder(candidateZone, spelling)),
   );
-  const [inclusions, exit] = await Promise.all([
-    mapConcurrently(candidates, (order) =>
+  const findEarlierOrder = async () => {
+    const inclusions = await mapConcurrently(candidates, (order) =>
       ledger.waitForDepositDecision(computeDepositId(order), order.account, options),
-    ),
-
+    );
+    return candidates.find((_, index) => inclusions[index]);
+  };
+  const submitOrder = async (): Promise<DepositOrder | undefined> => {
+    try {
+      await ledger.submitOrder(
+        from,
+        computeDepositId(newOrder),
+        (signature) => ({ type: 'deposit', order: newOrder, signature }),
+        options,
+      );
+      return undefined;
+    } catch (error) {
+      // The ledger rejects an order if the key's wallet in another zone has overtaken it.
+      const order = hasErrorCode(error, 'claim_rejected') && (await findEarlierOrder());
+      if (!order) throw error;
+      return order;
+    }
+  };
+  const [foundOrder, exit] = await Promise.all([
+    findEarlierOrder(),
     ledger.findExit(channel.address, options),
   ]);
-  const earlierOrder = candidates.find((_, index) => inclusions[index]);
-  if (!earlierOrder) {
+  if (!foundOrder) {
     if ((zones[zone]?.sealedAt ?? 0n) > 0n) throw new ZoneSealedError(zone);
     if (exit) throw new NereidError(`${channel.address} has an exit. Deposit to a wallet in another zone`);
-    await ledger.submitOrder(
-      from,
-      computeDepositId(newOrder),
-      (signature) => ({ type: 'deposit', order: newOrder, signature }),
-      options,
-    );
   }
 
+  const earlierOrder = foundOrder ?? (await submitOrder());
   const order = earlierOrder ?? newOrder;
   const depositId = computeDepositId(order);
   const { credits } =

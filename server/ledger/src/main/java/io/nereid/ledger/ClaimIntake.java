@@ -172,11 +172,19 @@ final class ClaimIntake {
       Function<ClaimQueue, ClaimResult> offer,
       Function<ClaimQueue, ClaimResult> lookup) {
     DatedOrder order = new DatedOrder(claim.claim().computeOrderId(), claim.signedAt());
-    return chain ->
-        chain
-            .getExpiringOrders()
-            .admit(
-                order, () -> offer.apply(chain.getQueue()), () -> lookup.apply(chain.getQueue()));
+    return chain -> {
+      ClaimQueue queue = chain.getQueue();
+      ClaimResult repeat =
+          claim.claim() instanceof Claim.Deposit deposit
+              ? queue.findDepositInOtherZone(deposit.order())
+              : null;
+      return chain
+          .getExpiringOrders()
+          .admit(
+              order,
+              () -> repeat != null ? repeat : offer.apply(queue),
+              () -> repeat != null ? repeat : lookup.apply(queue));
+    };
   }
 
   private void updateKeys(LedgerHead head) {

@@ -19,6 +19,11 @@ public record DepositOrder(
     return Domain.DEPOSIT_ORDER.hash(this);
   }
 
+  /** Returns the same order for the channel that the recipient's key has in {@code zone}. */
+  public DepositOrder withZone(int zone) {
+    return new DepositOrder(networkId, account, new Address(zone, recipient.key()), amount, nonce);
+  }
+
   public Claim.Deposit sign(SigningKey key) {
     return new Claim.Deposit(this, key.sign(Domain.DEPOSIT_ORDER, this));
   }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Moves money from a ledger account to the wallet's channel, once in all the zones of its key. */
 record Deposits(WalletContext wallet) {
@@ -29,29 +30,60 @@ record Deposits(WalletContext wallet) {
     DepositOrder order =
         createOrder(accountKey, wallet.getZone(), amount, References.requireValid(reference));
     CompletableFuture<?> discovery = wallet.otherChannels().discoverChannels(deadline);
+    Supplier<CompletableFuture<Optional<DepositResult>>> findEarlier =
+        () -> findEarlierDeposit(accountKey, amount, reference, deadline);
     CompletableFuture<DepositResult> result =
-        getLedger()
-            .getHead(deadline.getRemaining())
-            .thenCompose(
-                head ->
-                    findEarlierOrder(
-                        accountKey,
-                        amount,
-                        reference,
-                        Math.max(head.getZoneCount(), wallet.getZone() + 1),
-                        deadline))
+        findEarlier
+            .get()
             .thenCompose(
                 earlier ->
                     earlier.isPresent()
-                        ? waitForCredit(earlier.get(), deadline)
-                            .thenApply(
-                                status -> createResult(status, earlier.get(), reference, true))
+                        ? CompletableFuture.completedFuture(earlier.get())
                         : submitOrder(order, accountKey, deadline)
-                            .thenApply(status -> createResult(status, order, reference, false)));
+                            .thenApply(status -> createResult(status, order, reference, false))
+                            .exceptionallyCompose(
+                                failure -> explainRejection(failure, findEarlier)));
     return Futures.emptyOn(ErrorCode.UNAVAILABLE, result)
         .thenCombine(
             discovery,
             (known, unused) -> known.orElse(createResult(Status.UNKNOWN, order, reference, false)));
+  }
+
+  /** The ledger rejects an order if the key's wallet in another zone has overtaken it. */
+  private static CompletableFuture<DepositResult> explainRejection(
+      Throwable failure, Supplier<CompletableFuture<Optional<DepositResult>>> findEarlier) {
+    if (!Futures.hasCode(failure, ErrorCode.CLAIM_REJECTED)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return findEarlier
+        .get()
+        .thenCompose(
+            earlier ->
+                earlier
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Optional<DepositResult>> findEarlierDeposit(
+      SigningKey accountKey, long amount, String reference, Deadline deadline) {
+    return getLedger()
+        .getHead(deadline.getRemaining())
+        .thenCompose(
+            head ->
+                findEarlierOrder(
+                    accountKey,
+                    amount,
+                    reference,
+                    Math.max(head.getZoneCount(), wallet.getZone() + 1),
+                    deadline))
+        .thenCompose(
+            earlier ->
+                earlier.isEmpty()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : waitForCredit(earlier.get(), deadline)
+                        .thenApply(
+                            status ->
+                                Optional.of(createResult(status, earlier.get(), reference, true))));
   }
 
   private CompletableFuture<Optional<DepositOrder>> findEarlierOrder(

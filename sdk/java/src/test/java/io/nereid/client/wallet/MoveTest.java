@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sealed zones, exits, and keys that go on in another zone. */
 class MoveTest {
@@ -75,16 +74,17 @@ class MoveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-queued-deposit-made-again.md",
-      withExceptions = AssertionError.class)
   void simultaneousDepositsInTwoZonesAreMadeOnce() {
     TestWallet moved = alice.restoreInZone(1);
     moved.getBalance();
     CompletableFuture<DepositResult> first =
         alice.getCore().deposit(cluster.getTreasuryKey(), 700, "both", TIMEOUT);
 
-    assertThat(deposit(moved, "both").recipient()).isEqualTo(alice.join(first).recipient());
+    DepositResult second = deposit(moved, "both");
+
+    assertThat(second.recipient()).isEqualTo(alice.join(first).recipient());
+    assertThat(second.duplicate()).isNotEqualTo(alice.join(first).duplicate());
+    assertThat(alice.getBalance() + moved.getBalance()).isEqualTo(1_330);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.ledger.DepositOrder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -212,6 +213,33 @@ public final class ClaimQueue {
   public @Nullable ExitView findQueuedExit(Address channel) {
     Dispute exit = exits.find(channel);
     return exit == null ? null : reader.getQueuedExit(exit);
+  }
+
+  /**
+   * Returns the result of {@code order} if the same deposit to its key in another zone is queued or
+   * executed, and otherwise null. Wallets deposit once in all zones, but an id names one.
+   */
+  public @Nullable ClaimResult findDepositInOtherZone(DepositOrder order) {
+    Address recipient = order.recipient();
+    Hash id = order.computeId();
+    if (recipient.isLedgerAccount()
+        || reader.findDeposit(id) != null
+        || hasDeposit(order.account(), id)) {
+      return null;
+    }
+    for (int zone = 0; zone < reader.getZoneCount(); zone++) {
+      Hash otherId = order.withZone(zone).computeId();
+      if (reader.findDeposit(otherId) != null) {
+        return new ClaimResult(
+            ClaimResult.Status.REJECTED,
+            "deposit %s to zone %d has the same account, key, amount and nonce"
+                .formatted(otherId, zone));
+      }
+      if (hasDeposit(order.account(), otherId)) {
+        return ClaimResult.QUEUED;
+      }
+    }
+    return null;
   }
 
   public boolean hasDeposit(PublicKey account, Hash id) {
