@@ -8,13 +8,14 @@ compromised node, or a fault in one watchtower's index that passes its checksums
 **Cause.** Each element of a page is signed, but the absence of others is not. The leader checked a filtered page's head, and took the rest from one watchtower.
 
 **Fix, for a faulty index.** A leader reports an empty search for a payment only after two watchtowers have. A zone needs two to pay in any case.
+TypeScript searches a key's earlier zones, and both SDKs a sealed zone, directly at one watchtower. That one now repeats an empty search at another, whose answer it returns.
 
-**Tests.** `HistoryTest.paymentIsFoundAlthoughOneIndexOmitsIt` and `emptySearchForAPaymentNeedsAnyTwoWatchtowers`.
+**Tests.** `HistoryTest.paymentIsFoundAlthoughOneIndexOmitsIt` and `emptySearchForAPaymentNeedsAnyTwoWatchtowers`, and `LookupTest.watchtowerReportsNoEmptySearchForAPaymentByItself`.
 
 **Cost.** A second watchtower read, after the first, for each search of an unpaid reference. Such a search fails while one watchtower is down and another rebuilds that part of its index.
+A zone's watchtowers may now ask each other for such a search (peer version 3). One whose peers are both of dceecdca answers alone.
 
 **Open.** A node that lies can still omit a match: the expected failure in `moves-and-exits.test.ts` changes the reference in the search's URL. A signature on the answer would not help,
 since each replica holds the zone's key. A state commits only to its predecessor, so the only proof of absence is every state that the store lacks, as `payouts` reads them. The cold
 start's limit of 25 KB allows about ten. A commitment to the paid references in each state would be a new protocol, and would cover no existing history.
-
-TypeScript also searches a key's earlier zones at one watchtower, where no leader compares the answers.
+Reading only short gaps in full would make that test pass, but protect no longer history. Asking two nodes does not help behind a gateway, which relays both answers.

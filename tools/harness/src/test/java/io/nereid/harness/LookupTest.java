@@ -3,6 +3,7 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.StatePage;
@@ -32,6 +33,35 @@ class LookupTest extends ZoneFixture {
         22,
         payment);
     assertStates(Map.of("reference", "bonus", "recipient", bob.address.toString()), 22);
+  }
+
+  /** The other watchtowers get no query about the search, so they cannot confirm it. */
+  @Test
+  void watchtowerReportsNoEmptySearchForAPaymentByItself() {
+    alice.submit(alice.signWithReference(bob, "salary"));
+    NodeId watchtower = watchtowers.getFirst().getNodeId();
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                !message.destination().equals(watchtower)
+                    && message
+                        .decode(QueryTopics.REQUESTS)
+                        .filter(request -> request.query() instanceof QueryTopics.States)
+                        .isPresent());
+
+    assertThat(searchPayment(watchtower, "salary").states()).hasSize(1);
+    assertThatThrownBy(() -> searchPayment(watchtower, "bonus"))
+        .hasMessageContaining("no second watchtower");
+  }
+
+  @Test
+  void watchtowerAnswersAnEmptySearchWhileAnotherIsDown() {
+    alice.submit(alice.signWithReference(bob, "salary"));
+    watchtowers.getLast().crash();
+
+    assertThat(searchPayment(watchtowers.getFirst().getNodeId(), "bonus"))
+        .isEqualTo(new StatePage(List.of(), 1));
   }
 
   @Test
@@ -93,6 +123,13 @@ class LookupTest extends ZoneFixture {
           .isEqualTo(Stream.of(expected).map(Submission::terms).toList());
       assertThat(page.headSequence()).isEqualTo(headSequence);
     }
+  }
+
+  private StatePage searchPayment(NodeId node, String reference) {
+    return alice
+        .readAt(
+            node, "/states", Map.of("reference", reference, "recipient", bob.address.toString()))
+        .decodeJson(StatePage.class);
   }
 
   private List<NodeId> listNodes() {

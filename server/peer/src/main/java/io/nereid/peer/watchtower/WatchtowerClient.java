@@ -13,6 +13,7 @@ import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -120,22 +121,55 @@ public final class WatchtowerClient {
       KnownHead head,
       ReadPriority priority,
       Consumer<@Nullable StatePage> callback) {
-    Function<byte[], StatePage> decoder =
-        body -> {
-          StatePage page = QueryTopics.STATE_PAGE.decode(body);
-          head.verifyPage(
-              query,
-              page.states().stream().map(it -> it.terms().sequence()).toList(),
-              page.headSequence());
-          return page;
-        };
     sendQuery(
         query.channel().zone(),
         new QueryTopics.States(query, head.blockHeight()),
         priority,
-        decoder,
-        page -> query.recipient() != null && page.states().isEmpty(),
+        createStateDecoder(query, head),
+        page -> isEmptyPaymentSearch(query, page),
         callback);
+  }
+
+  /**
+   * Repeats at another watchtower the search whose answer at this one is {@code page}. That is the
+   * result if the others are of an earlier release.
+   */
+  public void repeatSearch(
+      PageQuery query, StatePage page, Consumer<@Nullable StatePage> callback) {
+    int zone = query.channel().zone();
+    Network network = environment.network();
+    List<NodeId> peers =
+        topology.getWatchtowers(zone).stream()
+            .filter(peer -> !peer.equals(network.getLocalNode()))
+            .filter(peer -> network.getPeerVersion(peer) >= QueryTopics.PEER_SEARCH_VERSION)
+            .toList();
+    if (peers.isEmpty()) {
+      environment.loop().execute(() -> callback.accept(page));
+      return;
+    }
+    dispatcher.send(
+        peers,
+        zone,
+        new QueryTopics.States(query, 0),
+        ReadPriority.ofQuery(query),
+        createStateDecoder(query, new KnownHead(0, page.headSequence())),
+        QUERY_TIMEOUT,
+        callback);
+  }
+
+  public static boolean isEmptyPaymentSearch(PageQuery query, StatePage page) {
+    return query.recipient() != null && page.states().isEmpty();
+  }
+
+  private static Function<byte[], StatePage> createStateDecoder(PageQuery query, KnownHead head) {
+    return body -> {
+      StatePage page = QueryTopics.STATE_PAGE.decode(body);
+      head.verifyPage(
+          query,
+          page.states().stream().map(it -> it.terms().sequence()).toList(),
+          page.headSequence());
+      return page;
+    };
   }
 
   /** Like {@link #queryStates}, for a credit chain. */

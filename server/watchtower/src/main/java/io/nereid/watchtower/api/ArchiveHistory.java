@@ -5,6 +5,7 @@ import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.watchtower.FinalityResolver;
 import io.nereid.peer.watchtower.ReadPriority;
+import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
@@ -35,23 +36,26 @@ final class ArchiveHistory implements ChannelHistory {
 
   private final Map<Integer, PublicReader> readers = new TreeMap<>();
   private final int zoneCount;
+  private final WatchtowerClient watchtowers;
   private final FinalityResolver resolver;
   private final boolean allowsStale;
 
   ArchiveHistory(
       Collection<PublicReader> readers,
       int zoneCount,
+      WatchtowerClient watchtowers,
       FinalityResolver resolver,
       boolean allowsStale) {
     this.zoneCount = zoneCount;
     readers.forEach(reader -> this.readers.put(reader.getArchive().getZone(), reader));
+    this.watchtowers = watchtowers;
     this.resolver = resolver;
     this.allowsStale = allowsStale;
   }
 
   @Override
   public ChannelHistory allowStaleReads() {
-    return new ArchiveHistory(readers.values(), zoneCount, resolver, true);
+    return new ArchiveHistory(readers.values(), zoneCount, watchtowers, resolver, true);
   }
 
   @Override
@@ -93,7 +97,29 @@ final class ArchiveHistory implements ChannelHistory {
         query.channel(),
         ReadPriority.ofQuery(query),
         history -> history.readStates(query),
-        reply.continueWith(page -> resolvePage(page, reply)));
+        reply.continueWith(page -> confirmPage(query, page, reply)));
+  }
+
+  /** A wallet pays after an empty search, so that must not rest on one index. */
+  private void confirmPage(PageQuery query, StatePage page, Reply<StatePage> reply) {
+    if (allowsStale || !WatchtowerClient.isEmptyPaymentSearch(query, page)) {
+      resolvePage(page, reply);
+      return;
+    }
+    watchtowers.repeatSearch(
+        query,
+        page,
+        second -> {
+          if (second != null) {
+            resolvePage(second, reply);
+          } else {
+            reply.fail(
+                createUnavailableError(
+                    "no second watchtower confirms that "
+                        + query.channel()
+                        + " has no such payment"));
+          }
+        });
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class WatchtowerServices {
         new ArchiveHistory(
             store.listReaders(),
             topology.getZoneCount(),
+            store.getWatchtowers(),
             new FinalityResolver(store.getWatchtowers(), new DeliveryResolver(ledger)::resolvePage),
             false);
     ChannelReads reads = new ChannelReads(env, genesis.computeNetworkId(), history);

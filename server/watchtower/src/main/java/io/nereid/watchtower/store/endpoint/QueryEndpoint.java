@@ -158,7 +158,10 @@ public final class QueryEndpoint {
   /** Another zone may read only its own link, since the rest holds channels' totals. */
   private boolean isPermitted(NodeId sender, Query query) {
     return switch (query) {
-      case States states -> sender.isReplicaOf(zone) && states.page().channel().zone() == zone;
+      case States(PageQuery page, long _) ->
+          page.channel().zone() == zone
+              && (sender.isReplicaOf(zone)
+                  || (page.recipient() != null && isWatchtowerOf(sender, zone)));
       case Credits credits -> sender.isReplicaOf(zone) && credits.page().channel().zone() == zone;
       case DebitSegments segments -> mayReadLink(sender, segments.peerZone());
       case CreditSegments segments -> mayReadLink(sender, segments.peerZone());
