@@ -1,15 +1,19 @@
-# A stranger's credit in a zone that is down stops a key's first payment (open)
+# A stranger's credit in a zone that is down stopped a key's first payment
 
 **Found by** a model-run tester of the SDKs.
 
-**Symptom.** Someone sends one minor unit to a key's address in another zone, whose replicas then stop. The key's first payment in its own zone is `not_sent`, in both SDKs, until that
-zone returns or its books are frozen. [Payments](../docs/payments.md#a-key-in-several-zones) promises that such a channel stops nothing, and dceecdca's TypeScript SDK pays. No money moves
-wrongly, and a channel that has paid is not affected.
+**Symptom.** Someone sent one minor unit to a key's address in another zone, whose replicas then stopped. The key's first payment in its own zone was `not_sent`, in both SDKs, until that
+zone returned.
 
-**Cause.** The search before a first payment finds the credited channel at the watchtowers. A channel that it finds must be read from its zone, which may hold a payment that it has
-not released yet (`OtherChannels.indexChannel`, and `other-channels.ts`).
+**Cause.** Every channel that a search found was read from its zone, which may hold a payment that it has not released yet.
 
-**Not fixed.** Skipping every channel without a released payment is unsafe: wallets of the earlier releases set no first-payment flag, so their first payment may be in the silent
-zone's log alone, and its reference would be paid twice. A fix could accept two watchtowers' word that the channel has neither a payment nor a flag, but must cover those wallets. None was tried.
+**Fix.** A wallet signs nothing until its first-payment flag is released, which puts it on two watchtowers. So a search ignores a channel for which a current read of the watchtowers shows
+neither a flag nor a payment. One read of the evidence as the owner's own delegate answers both.
 
-**Test.** `TwoZoneKeyTest.creditInASilentZoneDoesNotStopTheFirstPayment` is expected to fail. `creditInAnotherZoneDoesNotStopTheFirstPayment` passes without the outage.
+**Limit.** The first search of a store with an imported key still needs the zone itself. Take two runs: in one a stranger has credited the channel, and in the other the owner's wallet of an
+earlier release, which sets no flag, has also made a first payment that is in the silent zone's log alone. The store is empty in both, and every reachable server answers the same, so
+paying in the first run pays twice in the second. A store that has generated its key, or has searched before, does not follow such a wallet.
+
+**Tests.** `TwoZoneKeyTest`: `creditInASilentZoneDoesNotStopTheFirstPayment`, `unreleasedFirstPaymentInASilentZoneIsNotRepeated` and `firstSearchOfAnImportedKeyWaitsForACreditedChannelsZone`; `moves-and-exits.test.ts`.
+
+**Cost.** One more request in each search, for each channel without payments.

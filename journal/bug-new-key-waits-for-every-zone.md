@@ -1,15 +1,15 @@
-# A new key could not pay while any other zone was down
+# A new key cannot pay while another zone is silent with its watchtowers (open)
 
 **Found by** a model-run review of the known faults.
 
-**Symptom.** While one zone and its watchtowers were unreachable, a wallet that had just been created in another zone ended each payment as `not_sent`.
+**Symptom.** While one zone and two of its watchtowers are unreachable, a channel of another zone that has never paid ends each payment as `not_sent`, with a message that names the zone.
+It lasts until they answer, or the ledger shows them as lost. A zone that is down while its watchtowers answer stops nothing, and no money moves wrongly.
 
-**Cause.** A store could not tell a new key from an imported one, which may have paid anywhere.
+**Cause.** A copy of the key may have paid in that zone, also if this store generated the key.
 
-**Fix.** `WalletDirectory.create` marks the store of a key that it generated. In TypeScript, that is the first store opened with the object from `SigningKey.generate()`: the
-same object may be opened again in another zone. Such a store still searches before its first payment, since the key may have been copied, but passes over a silent
-zone, and asks it again at each later start. It does so only if another node answers before and after the silence.
+**Undone fix.** A store that had generated its key, or had searched once, passed over the silent zone. References were then [paid twice](bug-old-store-pays-again.md), which is worse.
+Passing over a zone only if the ledger shows no deposit of the key there was built too. On real processes, a copy that a payment had funded still made it pay twice.
+That entry lists what a safe fix needs: a claim with which a copy registers its channel on the ledger.
 
-**Tests.** `TwoZoneKeyTest.generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown`, and `moves-and-exits.test.ts`.
-
-**Cost.** One file in `store/`. While the zone stays silent, the first payment of each process waits 3 to 6 s. A key that was copied and has paid in exactly that zone can pay a reference twice until the zone answers.
+**Test.** `TwoZoneKeyTest.generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown` is expected to fail. The simulation's `Progress` required the unsafe payment (seed 305), and now lets a
+wallet without a payment wait beside a zone whose history is lost, as it does a restored one.

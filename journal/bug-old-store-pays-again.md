@@ -29,19 +29,21 @@ second channel may be funded while the first one's transfer is in flight. A wall
 The first version saved a search by setting the flag before any. A model-run tester found that a second channel, refused for the first one's flag, then blocked the first in turn.
 The flag now follows a search too (`TwoZoneKeyTest.refusedSecondChannelDoesNotStopTheFirstWhosePaymentWasRefused`).
 
-The same tester had a reference paid twice just after an outage: a silent zone was skipped for 60 s, even by the search that decides. It is now asked again with a shorter timeout, after the
-wallet's own zone has answered (`TwoZoneKeyTest.zoneThatHasJustReturnedIsSearchedBeforeTheFirstPayment`).
+**A silent zone** was at first passed over, so that [a new key could pay](bug-new-key-waits-for-every-zone.md). If a copy of the key had paid there, both channels paid from then on.
+The same tester also had it happen just after an outage, since a silent zone was skipped for 60 s. Every search now needs an answer about every zone, from the zone, two of its
+watchtowers or, for a lost one, the ledger.
 
-**Tests.** `TwoZoneKeyTest`, `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
+To pass over a zone safely, a store must read a mark that every copy leaves. No existing party has one:
+
+| Party | Why not |
+| --- | --- |
+| The ledger | It knows only channels with a deposit. A copy that a payment has funded leaves nothing there |
+| The store's own zone | A seed phrase names no zone, and the store's channel may have been unfunded when the copy paid |
+| Every zone, or a majority | Zones admit 10 writes a second from unfunded keys, and the copy's first payment would wait for them |
+| The ledger, with a new claim | It would work, but makes first payments wait for the ledger and its 100 claims a second. Not built |
+
+**Tests.** `TwoZoneKeyTest` (`firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments` funds the copy by a payment), `moves-and-exits.test.ts`, and the moves in `scenarios/table.ts`.
 
 **Cost.** A key can no longer start to pay in a second zone without an exit, also if the zone refused its first transfer. Two first payments within one search can both be
 refused, until one channel exits. A channel's first payment makes one more write, which takes a block entry, and two requests for each zone. It waits 0.5 s for a silent zone in
-Java, or about 5 to 10 s in all if its watchtowers are silent too.
-
-**Open.** A first payment passes over a zone that is silent together with its watchtowers, so that [a new key can pay](bug-new-key-waits-for-every-zone.md). If a copy of the key has
-paid there, references can be paid twice until the store's next start finds that zone answering. `TwoZoneKeyTest.firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments` is
-expected to fail.
-
-The store cannot tell that run from one without the copy, unless the copy has left a mark in a zone that the store reaches, and only its own is certain. A seed phrase names no zone,
-and the first channel may be unfunded, so the copy would have to write to all 48. Zones admit 10 such writes a second, since anyone can sign them without funds. A mark in only the
-funded channels would narrow the case, and was not built.
+Java. While any zone is silent together with its watchtowers, it is `not_sent`, and so is the first payment of a store that an earlier release wrote.

@@ -33,7 +33,25 @@ export class FirstPaymentFlag {
     );
   }
 
-  async isSet(signal: AbortSignal): Promise<boolean> {
+  isSet(signal: AbortSignal): Promise<boolean> {
+    return this.#readAsDelegate(false, (channel) => channel.getView({ signal }).then(() => false));
+  }
+
+  /** Returns whether the channel has the flag or a payment, by its zone or by its watchtowers. */
+  findFlagOrPayment(useWatchtowers: boolean, signal: AbortSignal): Promise<boolean> {
+    // A gateway also serves evidence from the watchtowers, but only the zone serves the view.
+    return this.#readAsDelegate(useWatchtowers, async (channel) =>
+      useWatchtowers
+        ? (await channel.getEvidence({ signal })).state !== undefined
+        : (await channel.getView({ signal })).sequence > 0n,
+    );
+  }
+
+  /** Returns true if the flag is set, and otherwise the result of `read`. */
+  async #readAsDelegate(
+    useWatchtowers: boolean,
+    read: (channel: Channel) => Promise<boolean>,
+  ): Promise<boolean> {
     const { network, key } = this;
     const delegation = await signDelegation(key, {
       networkId: network.verifier.networkId,
@@ -42,8 +60,7 @@ export class FirstPaymentFlag {
       expiresAt: NO_EXPIRY,
     });
     try {
-      await new Channel(network, { address: this.#channel, key, delegation }).getView({ signal });
-      return false;
+      return await read(new Channel(network, { address: this.#channel, key, delegation, useWatchtowers }));
     } catch (error) {
       // A token that is rejected for its expiry has the same code, but with the zone's time.
       if (hasErrorCode(error, 'unauthorized') && error.body.zoneTime === undefined) return true;

@@ -143,6 +143,26 @@ export class KeyChannels {
     };
   }
 
+  /**
+   * Omits the `zones` in whose channel the owner has not begun to pay, since anyone can open one.
+   *
+   * The watchtowers hold a flag before its wallet signs anything, so their answer is enough. But an imported
+   * key may come from an earlier release, which set no flag, and whose first payment may be in the zone's log
+   * alone. Its first search therefore needs the zone's own answer.
+   */
+  async omitUnusedChannels(
+    zones: readonly number[],
+    isFirstSearch: boolean,
+    signal: AbortSignal,
+  ): Promise<number[]> {
+    const isUsed = await mapConcurrently(
+      zones,
+      (zone) => this.#checkUse(zone, isFirstSearch, signal),
+      MAX_CONCURRENT_ZONE_READS,
+    );
+    return zones.filter((_, index) => isUsed[index]);
+  }
+
   /** Returns the debit that paid `payment` from one of `zones`. It waits for a zone unless that is lost. */
   async findDebit(
     zones: readonly number[],
@@ -168,6 +188,20 @@ export class KeyChannels {
     );
     const debits = results.flatMap((result) => result?.debit ?? []);
     return debits.find(({ status }) => status !== 'pending') ?? debits[0];
+  }
+
+  async #checkUse(zone: number, isFirstSearch: boolean, signal: AbortSignal): Promise<boolean> {
+    try {
+      return await runWithDeadline({ signal }, WATCHTOWER_TIMEOUT_MILLIS, (readSignal) =>
+        this.getFlag(zone).findFlagOrPayment(!isFirstSearch, readSignal),
+      );
+    } catch (error) {
+      if (error instanceof ZoneSealedError) return true;
+      if (!(error instanceof TimeoutError) || signal.aborted) throw error;
+      // A stored channel needs its zone or its chain's end, so an open one is asked about again instead.
+      if (isFirstSearch || (await this.#queryLedger(zone, signal)) !== undefined) return true;
+      throw error;
+    }
   }
 
   async #refreshHead(signal: AbortSignal): Promise<void> {

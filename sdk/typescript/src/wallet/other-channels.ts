@@ -1,4 +1,3 @@
-import { ignoreTimeout } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
@@ -8,13 +7,10 @@ import type { KeyChannels } from './key-channels.js';
 import type { PaymentKey } from './references.js';
 import type { WalletState } from './wallet-state.js';
 
-/** For this long, a search that can do without a silent zone waits only `RECHECK_MILLIS` for it. */
-const SILENCE_MEMORY_MILLIS = 60_000;
-const RECHECK_MILLIS = 2000;
-
 /**
  * Finds the key's payments in other zones. A key pays from one channel at a time, so a channel that pays
  * needs no search for further ones: only one that is about to start, or is closed (docs/payments.md).
+ * A search needs an answer about every zone, since a copy of the key may have paid in any.
  */
 export class OtherChannels {
   /** Names the zones that block the search. */
@@ -22,7 +18,6 @@ export class OtherChannels {
   readonly #zone: number;
   /** For each open channel, whether it has a payment or a `FirstPaymentFlag`. */
   readonly #hasPaid = new Map<number, boolean>();
-  readonly #silentAt = new Map<number, number>();
   #isOwnFlagSet = false;
   #hasSearchedAfterFlag = false;
 
@@ -61,27 +56,21 @@ export class OtherChannels {
     const { state } = this;
     // A random reference has no earlier payment.
     const hasReferences = payments.length > 0;
+    if (!hasReferences && state.sequence === 0n) await ownHead;
     if (!hasReferences && state.sequence > 0n) return [];
     const followsFlag = this.#isOwnFlagSet;
     const wasClosed = this.#isOwnChannelClosed();
-    const needsEveryZone = hasReferences && (!state.earlierZones || wasClosed);
-    const isFullSearch = needsEveryZone || !state.isSearchFinal;
-    const retriedZones = state.unsearchedZones.filter((zone) => !this.#silentAt.has(zone));
-    const foundZones = needsEveryZone
-      ? await this.#searchEveryZone(signal)
-      : await this.#searchAnsweringZones(isFullSearch ? undefined : retriedZones, signal);
-    const zones = [...new Set([...(state.earlierZones ?? []), ...foundZones])];
+    const needsSearch = !state.earlierZones || !state.isSearchFinal || wasClosed;
+    if (needsSearch) await this.#searchEveryZone(signal);
+    const zones = state.earlierZones ?? [];
     const endsKnown = await mapConcurrently(zones, (zone) => this.#checkChannel(zone, ownHead, signal));
-    const searchedZones = zones.filter((zone) => state.earlierZones?.includes(zone) ?? true);
+    const searchedZones = zones.filter((zone) => state.earlierZones?.includes(zone));
     const debits = await mapConcurrently(searchedZones.length > 0 ? payments : [], (payment) =>
       this.keyChannels.findDebit(searchedZones, payment, signal),
     );
     await ownHead;
     if (!wasClosed && this.#isOwnChannelClosed()) return this.findDebits(payments, undefined, signal);
-    // The own zone may have been silent for the same outage, which has now ended.
-    if (ownHead && state.sequence === 0n && this.#silentAt.size > 0)
-      return this.findDebits(payments, undefined, signal);
-    if (isFullSearch && state.sequence > 0n) state.isSearchFinal = true;
+    if (needsSearch && state.sequence > 0n) state.isSearchFinal = true;
     const silentZones = zones.filter((_, index) => !endsKnown[index]);
     const needsEnds = hasReferences ? debits.includes(undefined) : state.sequence === 0n;
     if (silentZones.length > 0 && needsEnds) {
@@ -97,14 +86,11 @@ export class OtherChannels {
 
   /**
    * Takes the channel's first payment, which this wallet signed directly after a search. Another channel
-   * without payments is then read only once more, in case it started at the same time. The caller saves.
+   * without payments cannot start any more, so it is forgotten. The caller saves.
    */
   acceptFirstPayment(): void {
     this.state.isSearchFinal = true;
-    for (const zone of this.#hasPaid.keys()) {
-      this.#forgetChannel(zone);
-      this.state.unsearchedZones = [...new Set([...this.state.unsearchedZones, zone])];
-    }
+    for (const zone of this.#hasPaid.keys()) this.#forgetChannel(zone);
   }
 
   #isOwnChannelClosed(): boolean {
@@ -147,12 +133,16 @@ export class OtherChannels {
   }
 
   /** Repeats only the reads that got no answer, so that it makes progress on a slow link. */
-  async #searchEveryZone(signal: AbortSignal): Promise<number[]> {
-    let zones = await this.keyChannels.fetchOtherZones(this.#zone, signal);
+  async #searchEveryZone(signal: AbortSignal): Promise<void> {
+    const { state, keyChannels } = this;
+    const isFirstSearch = !state.earlierZones;
+    let zones = (await keyChannels.fetchOtherZones(this.#zone, signal)).filter(
+      (zone) => !state.earlierZones?.includes(zone),
+    );
     const foundZones: number[] = [];
     while (zones.length > 0) {
-      const { usedZones, unknownZones } = await this.keyChannels.searchZones(zones, signal);
-      foundZones.push(...usedZones);
+      const { usedZones, unknownZones } = await keyChannels.searchZones(zones, signal);
+      foundZones.push(...(await keyChannels.omitUnusedChannels(usedZones, isFirstSearch, signal)));
       zones = unknownZones;
       if (zones.length > 0) {
         this.failure = new TimeoutError(
@@ -160,37 +150,6 @@ export class OtherChannels {
         );
       }
     }
-    this.state.unsearchedZones = [];
-    await this.state.addEarlierZones(foundZones);
-    return foundZones;
-  }
-
-  async #forgetEndedSilences(signal: AbortSignal): Promise<void> {
-    await mapConcurrently([...this.#silentAt.keys()], async (zone) => {
-      const options = { signal, timeoutMillis: RECHECK_MILLIS };
-      if (await ignoreTimeout(this.keyChannels.getChannel(zone).getEvidence(options), signal))
-        this.#silentAt.delete(zone);
-    });
-  }
-
-  /** Searches `selectedZones`, or else all, and leaves the silent ones to the next start. */
-  async #searchAnsweringZones(selectedZones: number[] | undefined, signal: AbortSignal): Promise<number[]> {
-    const { state, keyChannels } = this;
-    if (selectedZones?.length === 0) return [];
-    const otherZones = await keyChannels.fetchOtherZones(this.#zone, signal);
-    if (!selectedZones) await this.#forgetEndedSilences(signal);
-    const zones = (selectedZones ?? otherZones).filter(
-      (zone) => performance.now() - (this.#silentAt.get(zone) ?? -Infinity) > SILENCE_MEMORY_MILLIS,
-    );
-    const { usedZones, unknownZones } = await keyChannels.searchZones(zones, signal);
-    // Silence says something about a server only if the device is online.
-    if (unknownZones.length > 0) await keyChannels.checkConnection(signal);
-    for (const zone of unknownZones) this.#silentAt.set(zone, performance.now());
-    state.unsearchedZones = [
-      ...state.unsearchedZones.filter((zone) => !zones.includes(zone)),
-      ...unknownZones,
-    ];
-    if (state.earlierZones || state.unsearchedZones.length === 0) await state.addEarlierZones(usedZones);
-    return usedZones;
+    if (isFirstSearch || foundZones.length > 0) await state.addEarlierZones(foundZones);
   }
 }

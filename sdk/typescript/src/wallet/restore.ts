@@ -59,7 +59,12 @@ export async function restoreWallet(
         );
       // The first payment searches again if a zone was silent, or may be missing from `zones`.
       const isComplete = listedZones && silentZones.every((other) => other === zone);
-      return { zone, earlierZones: isComplete ? usedZones.filter((other) => other !== zone) : undefined };
+      if (!isComplete) return { zone, earlierZones: undefined };
+      const otherZones = usedZones.filter((other) => other !== zone);
+      return {
+        zone,
+        earlierZones: await new KeyChannels(network, key).omitUnusedChannels(otherZones, true, signal),
+      };
     })
     .catch(async (error: unknown) => {
       await store.close?.();

@@ -40,7 +40,6 @@ const Content = struct({
   keysHead: optional(LedgerHead),
   earlierZones: optional(list(u32)),
   closedZones: optional(list(u32)),
-  unsearchedZones: optional(list(u32)),
   isSearchFinal: optional(bool),
   lostTransferExpiry: optional(u64),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
@@ -69,8 +68,6 @@ export class WalletState implements ChannelObserver {
   earlierZones: readonly number[] | undefined;
   /** Those of `earlierZones` whose channel can never pay again. */
   closedZones: readonly number[] = [];
-  /** The zones that a later start asks again. */
-  unsearchedZones: readonly number[] = [];
   /** Whether a search directly preceded the channel's first payment, or followed it. */
   isSearchFinal = false;
   readonly #credits = new RecentCredits();
@@ -286,7 +283,6 @@ export class WalletState implements ChannelObserver {
       keysHead: this.keysHead,
       earlierZones: this.earlierZones,
       closedZones: this.closedZones,
-      unsearchedZones: this.unsearchedZones,
       isSearchFinal: this.isSearchFinal,
       lostTransferExpiry: this.attempts.lostTransferExpiry,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
@@ -313,7 +309,6 @@ export class WalletState implements ChannelObserver {
     this.keysHead = content.keysHead;
     this.earlierZones = content.earlierZones;
     this.closedZones = content.closedZones ?? [];
-    this.unsearchedZones = content.unsearchedZones ?? [];
     this.attempts.lostTransferExpiry = content.lostTransferExpiry;
     this.isSearchFinal = content.isSearchFinal ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));

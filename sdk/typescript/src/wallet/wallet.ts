@@ -272,7 +272,10 @@ export class Wallet extends Channel {
         const zones = await this.#keyChannels.fetchOtherZones(this.zone, signal);
         const { usedZones, unknownZones } = await this.#keyChannels.searchZones(zones, signal);
         // After an incomplete search, the first payment searches again.
-        if (unknownZones.length === 0) await this.#state.addEarlierZones(usedZones);
+        if (unknownZones.length === 0)
+          await this.#state.addEarlierZones(
+            await this.#keyChannels.omitUnusedChannels(usedZones, true, signal),
+          );
       }
       return depositOnce(parts, { ...params, from }, { ...options, signal });
     });

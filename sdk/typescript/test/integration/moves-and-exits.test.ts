@@ -151,25 +151,54 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     assertStatus(await reopened.pay({ ...rent, reference: 'next' }), 'final');
   });
 
-  test('searches a zone again that was silent a moment ago', async () => {
+  test('makes no first payment while another zone and its watchtowers are unreachable', async () => {
     const key = SigningKey.generate();
     const { shop, rent } = await createPayer();
     const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
     const payer = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
     assertStatus(await (await moveKey(key)).pay(rent), 'final');
-    await payer.getPayment({ ...rent, reference: 'unpaid' });
+    const options = { timeoutMillis: 40_000 };
+    const results = await Promise.all([payer.pay(rent, options), payer.getPayment(rent, options)]);
+    assert.deepEqual(
+      results.map(({ status }) => status),
+      ['not_sent', 'unknown'],
+    );
     fault.isActive = false;
     assertStatus(await payer.pay(rent), 'final');
     assert.equal(await shop.getBalance(), 70n);
   });
 
-  test('pays while another zone is unreachable if it is new, and not if it is imported', async () => {
-    const key = SigningKey.generate();
+  test('pays no reference from a new store while another zone is unreachable', async () => {
+    const { key, payer, rent } = await createPayer();
+    assertStatus(await payer.pay(rent), 'final');
     const { fetch } = createFault(new RegExp(formatAddress(1, key.publicKey)));
-    const { rent } = await createPayer();
-    assertStatus(await (await openWallet(cluster, { key, fetch, balance: 1000n })).pay(rent), 'final');
     const imported = await openWallet(cluster, { key: copyKey(key), fetch });
     assertStatus(await imported.pay({ ...rent, reference: 'next' }, { timeoutMillis: 15_000 }), 'not_sent');
+    const other = await openWallet(cluster, { key: copyKey(key), fetch });
+    assertStatus(await other.pay({ ...rent, reference: undefined }, { timeoutMillis: 120_000 }), 'final');
+  });
+
+  for (const isImported of [false, true])
+    test(`makes its first payment while a stranger's credit is in a silent zone (imported: ${isImported})`, async () => {
+      const key = isImported ? copyKey(SigningKey.generate()) : SigningKey.generate();
+      const dustAddress = formatAddress(1, key.publicKey);
+      const { payer: stranger, rent } = await createPayer();
+      assertStatus(await stranger.pay({ recipient: dustAddress, amount: 1n }), 'final');
+      // Only the zone serves the view.
+      const fault = createFault(new RegExp(`${dustAddress}$`));
+      fault.isActive = !isImported;
+      const payer = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
+      fault.isActive = true;
+      assertStatus(await payer.pay(rent, { timeoutMillis: 60_000 }), 'final');
+    });
+
+  test('waits for a silent zone whose watchtowers hold the flag of its channel', async () => {
+    const key = SigningKey.generate();
+    const { rent } = await createPayer();
+    const fault = createFault(new RegExp(`${formatAddress(1, key.publicKey)}$`));
+    const payer = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
+    await (await moveKey(key)).revokeDelegate(key.publicKey);
+    assertStatus(await payer.pay(rent, { timeoutMillis: 20_000 }), 'not_sent');
   });
 
   test('does not depend on a channel that a stranger has opened', async () => {
@@ -183,6 +212,32 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     assertStatus(await payer.pay(rent), 'final');
     fault.isActive = true;
     assertStatus(await payer.pay({ ...rent, reference: 'next' }), 'final');
+  });
+
+  test('makes a deposit once if both order it at the same time', async () => {
+    const key = SigningKey.generate();
+    // Each order leaves only after both wallets have found no earlier one.
+    const orderingZones = new Set<number>();
+    const wallets = await Promise.all(
+      [0, 1].map((zone) =>
+        openWallet(cluster, {
+          key,
+          zone,
+          fetch: async (url, init) => {
+            if (url.endsWith('/v1/claims')) {
+              orderingZones.add(zone);
+              await waitUntil('both orders', () => orderingZones.size === 2);
+            }
+            return fetch(url, init);
+          },
+        }),
+      ),
+    );
+    const params = { amount: 500n, reference: 'both', from: await loadKey(cluster.treasuryKeyFile) };
+    const results = await Promise.all(wallets.map((wallet) => wallet.deposit(params)));
+    const balances = await Promise.all(wallets.map((wallet) => wallet.getBalance()));
+    assert.deepEqual(balances.sort(), [0n, 500n]);
+    assert.deepEqual(results.map(({ duplicate }) => duplicate).sort(), [false, true]);
   });
 
   test('is not restored in the zone that it has left', async () => {

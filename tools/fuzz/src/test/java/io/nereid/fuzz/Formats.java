@@ -56,7 +56,6 @@ final class Formats {
           "io.nereid.client.store.OrphanedTransfers$Stored",
           "io.nereid.client.store.StoredCredits$Retention",
           "io.nereid.client.store.UnpaidWithdrawals$Stored",
-          "io.nereid.client.store.ZoneSearch$Stored",
           "io.nereid.client.store.PaymentIndex$SimilarReferences",
           "io.nereid.client.wallet.ExitChallenger$Progress");
 

@@ -367,20 +367,6 @@ public final class WalletStore implements AutoCloseable {
     isSummaryChanged |= otherChannels.remove(zone) != null;
   }
 
-  /**
-   * Takes the channel's first payment, which this store signed directly after a search. Another
-   * channel without payments is then read only once more, in case it started at the same time.
-   */
-  public void acceptFirstPayment() {
-    zoneSearch.markFinal();
-    for (OtherChannel channel : listOtherChannels()) {
-      if (channel.indexedSequence == 0 && !channel.isClosed) {
-        removeOtherChannel(channel.zone);
-        zoneSearch.setSearched(channel.zone, false);
-      }
-    }
-  }
-
   /** Returns whether every other zone has been searched once, or the key was generated here. */
   public boolean hasSearchedZones() {
     return hasSearchedZones;
@@ -532,7 +518,6 @@ public final class WalletStore implements AutoCloseable {
     }
     orphans.writeChanges();
     withdrawals.writeChanges();
-    zoneSearch.writeChanges();
     keys.writeChanges();
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();

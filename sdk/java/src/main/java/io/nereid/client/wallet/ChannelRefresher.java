@@ -81,8 +81,7 @@ final class ChannelRefresher {
   }
 
   /**
-   * Reads beside {@code refresh}, and again if that shows an exit, after which the key may move. A
-   * silent zone is asked again too, since {@code refresh} may have waited for the same outage.
+   * Reads beside {@code refresh}, and again if that shows an exit, after which the key may move.
    */
   private CompletableFuture<ChannelView> indexOtherChannels(
       CompletableFuture<ChannelView> refresh, Deadline deadline) {
@@ -91,7 +90,7 @@ final class ChannelRefresher {
         .thenCombine(otherChannels.indexOpenChannels(deadline), (view, unused) -> view)
         .thenCompose(
             view ->
-                (view.exiting() && !wasExiting) || otherChannels.hasSkippedZone()
+                view.exiting() && !wasExiting
                     ? otherChannels.indexOpenChannels(deadline).thenApply(unused -> view)
                     : CompletableFuture.completedFuture(view));
   }
@@ -108,7 +107,7 @@ final class ChannelRefresher {
       CompletableFuture<ChannelView> viewRead, BooleanSupplier isPayable, Duration timeout) {
     Deadline deadline = Deadline.after(loop, timeout);
     CompletableFuture<ChannelView> view = refreshFromView(viewRead, deadline);
-    if (!otherChannels.needsFullSearch()) {
+    if (!otherChannels.needsSearch()) {
       return indexOtherChannels(view, deadline);
     }
     CompletableFuture<ChannelView> flagged =

@@ -28,20 +28,34 @@ record FirstPaymentFlag(NetworkClient network, ReadCredentials owner) {
   }
 
   CompletableFuture<Boolean> isSet(Duration timeout) {
+    return mapRevocationToTrue(
+        network.createReader(createSelfDelegate()).getView(timeout).thenApply(unused -> false));
+  }
+
+  /** Returns whether the channel's watchtowers hold its flag or a payment of it. */
+  CompletableFuture<Boolean> findFlagOrPayment(Duration timeout) {
+    return mapRevocationToTrue(
+        network
+            .createWatchtowerReader(createSelfDelegate())
+            .getEvidence(timeout)
+            .thenApply(evidence -> evidence.state() != null));
+  }
+
+  private ReadCredentials createSelfDelegate() {
     Address channel = owner.channel();
-    Delegation delegation =
+    return ReadCredentials.ofDelegate(
         Delegation.sign(
             new Delegation.Terms(network.getNetworkId(), channel, channel.key(), Long.MAX_VALUE),
-            owner.key());
-    return network
-        .createReader(ReadCredentials.ofDelegate(delegation, owner.key()))
-        .getView(timeout)
-        .thenApply(unused -> false)
-        .exceptionallyCompose(
-            failure ->
-                isRevoked(failure)
-                    ? CompletableFuture.completedFuture(true)
-                    : CompletableFuture.failedFuture(failure));
+            owner.key()),
+        owner.key());
+  }
+
+  private static CompletableFuture<Boolean> mapRevocationToTrue(CompletableFuture<Boolean> read) {
+    return read.exceptionallyCompose(
+        failure ->
+            isRevoked(failure)
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** A token that is rejected for its expiry has the same code, but with the zone's time. */

@@ -58,12 +58,8 @@ final class OtherChannels {
         || store.listOtherChannels().stream().anyMatch(this::mayHaveUnreadStates);
   }
 
-  boolean hasSkippedZone() {
-    return search.hasSkippedZone();
-  }
-
-  boolean needsFullSearch() {
-    return search.needsFullSearch();
+  boolean needsSearch() {
+    return search.needsSearch();
   }
 
   /**
@@ -96,6 +92,17 @@ final class OtherChannels {
                   isOwnFlagSet = true;
                   search.discardAnswers();
                 });
+  }
+
+  /**
+   * Takes the channel's first payment, which directly followed a search. Another channel that had
+   * no payment then cannot start any more, so it is forgotten.
+   */
+  void acceptFirstPayment() {
+    store.getZoneSearch().markFinal();
+    store.listOtherChannels().stream()
+        .filter(channel -> channel.indexedSequence() == 0 && mayHaveUnreadStates(channel))
+        .forEach(channel -> store.removeOtherChannel(channel.zone()));
   }
 
   /** Searches the other zones again, and records the key's channels in those that answer. */
@@ -138,7 +145,7 @@ final class OtherChannels {
   }
 
   private CompletableFuture<Void> attemptIndexing(Deadline deadline) {
-    boolean followsFlag = isOwnFlagSet && search.needsFullSearch();
+    boolean followsFlag = isOwnFlagSet && search.needsSearch();
     return search
         .searchIfNeeded(deadline)
         .thenCompose(

@@ -172,6 +172,11 @@ final class PaymentQueue implements Pipeline.Listener {
   }
 
   @Override
+  public void onFirstPayment() {
+    wallet.otherChannels().acceptFirstPayment();
+  }
+
+  @Override
   public void onProgress() {
     if (!isDrainScheduled) {
       isDrainScheduled = true;

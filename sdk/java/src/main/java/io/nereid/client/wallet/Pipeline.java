@@ -54,6 +54,9 @@ final class Pipeline {
     /** The zone will never sign the latest transfer of {@code call}. */
     void onRefusal(PaymentCall call, AbandonReason reason);
 
+    /** The zone has signed the channel's first transfer, which this wallet made. */
+    void onFirstPayment();
+
     void onProgress();
   }
 
@@ -334,7 +337,7 @@ final class Pipeline {
         // It took the sequence that any transfer of a lost store depends on.
         store.getOrphans().excludeLostTransfers();
         if (next.getSequence() == 1) {
-          store.acceptFirstPayment();
+          listener.onFirstPayment();
         }
         unconfirmed.remove(next.getSequence());
         untrackIfUnused(next);

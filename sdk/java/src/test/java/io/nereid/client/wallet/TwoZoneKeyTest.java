@@ -160,35 +160,55 @@ class TwoZoneKeyTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-new-key-waits-for-every-zone.md",
+      withExceptions = AssertionError.class)
   void generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown() {
     listHosts(1).forEach(Host::crash);
     TestWallet bob = TestWallet.withGeneratedKey(cluster, 0).fund(100);
 
     assertThat(bob.pay(shop, 5, "tea").status()).isEqualTo(Status.FINAL);
-    assertThat(bob.restoreFromKey().pay(shop, 5, "cake").status()).isEqualTo(Status.NOT_SENT);
   }
 
   @Test
-  void zoneThatWasSilentAtTheFirstPaymentIsSearchedAtTheNextStart() {
-    alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
-    simulation.getNetwork().partition(listHosts(1), List.of(alice.getHost()));
-    assertThat(alice.pay(shop, 1, "first").status()).isEqualTo(Status.FINAL);
+  void importedKeyWaitsForAZoneThatIsDownWithItsWatchtowers() {
+    alice.pay(shop, 5, "tea");
+    listHosts(1).forEach(Host::crash);
+
+    assertThat(alice.restoreFromKey().pay(shop, 5, "cake").status()).isEqualTo(Status.NOT_SENT);
+    assertThat(alice.pay(shop, 5, "cake").status()).isEqualTo(Status.FINAL);
+  }
+
+  /** The ledger knows nothing of a channel that only payments have funded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments(boolean isGenerated) {
+    TestWallet original = isGenerated ? TestWallet.withGeneratedKey(cluster, 0) : alice;
+    TestWallet copy = original.restoreInZone(1);
+    shop.pay(copy, 100, "salary");
+    copy.pay(shop, 70, "rent");
+    simulation.getNetwork().partition(listHosts(1), List.of(original.getHost()));
+    original.fund(500);
+
+    assertThat(original.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
+    PaymentResult repeat = original.pay(shop, 70, "rent");
+    assertThat(repeat.status()).isEqualTo(Status.NOT_SENT);
+    assertThat(repeat.message()).contains("zone 1");
     simulation.getNetwork().heal();
-    alice.getHost().restart();
-
-    assertThat(alice.pay(shop, 70, "rent").duplicate()).isTrue();
+    assertThat(original.pay(shop, 70, "rent").duplicate()).isTrue();
+    assertThat(shop.getBalance()).isEqualTo(70);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-old-store-pays-again.md",
-      withExceptions = AssertionError.class)
-  void firstPaymentBesideASilentZoneRepeatsNoneOfItsPayments() {
-    alice.restoreInZone(1).fund(500).pay(shop, 70, "rent");
+  void storeWhoseFirstPaymentWasAnotherDevicesWaitsForASilentZone() {
+    TestWallet moved = alice.restoreInZone(1).fund(500);
+    moved.pay(shop, 70, "rent");
+    exit(moved);
+    alice.restoreFromKey().pay(shop, 1, "first");
     simulation.getNetwork().partition(listHosts(1), List.of(alice.getHost()));
-    alice.pay(shop, 70, "rent");
 
-    assertThat(shop.getBalance()).isEqualTo(170);
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.NOT_SENT);
+    assertThat(shop.getBalance()).isEqualTo(171);
   }
 
   @ParameterizedTest
@@ -345,14 +365,64 @@ class TwoZoneKeyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-credit-in-silent-zone-stops-first-payment.md",
-      withExceptions = AssertionError.class)
   void creditInASilentZoneDoesNotStopTheFirstPayment() {
     shop.pay(alice.restoreInZone(1), 1, "unsolicited");
     cluster.listReplicas(1).forEach(Host::crash);
 
     assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void creditInASilentZoneStopsTheFirstPaymentOnlyWhileNoWatchtowerIsCurrent() {
+    shop.pay(alice.restoreInZone(1), 1, "unsolicited");
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.listReplicas(1).forEach(Host::crash);
+    List<Host> paused = cluster.listWatchtowers(1).subList(1, 3);
+    paused.forEach(Host::pause);
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.NOT_SENT);
+    paused.forEach(Host::resume);
+
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void creditThatAnImportedKeyHasSeenDoesNotStopItsFirstPaymentInAnOutage() {
+    shop.pay(alice.restoreInZone(1), 1, "unsolicited");
+    TestWallet imported = alice.restoreFromKey().fund(1);
+    cluster.listReplicas(1).forEach(Host::crash);
+    imported.getHost().restart();
+
+    assertThat(imported.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void unreleasedFirstPaymentInASilentZoneIsNotRepeated() {
+    TestWallet other = alice.restoreInZone(1).fund(500);
+    var unused = other.startPayment(shop, 70, "rent");
+    simulation.runUntil(() -> !other.getCore().listUnresolvedPayments().isEmpty(), TIMEOUT);
+    simulation.getNetwork().partition(cluster.listReplicas(1), cluster.listWatchtowers(1));
+    simulation.runFor(Duration.ofMillis(300));
+    cluster.listReplicas(1).forEach(Host::pause);
+    simulation.getNetwork().heal();
+
+    Status status = alice.pay(shop, 70, "rent").status();
+    cluster.listReplicas(1).forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(status).isEqualTo(Status.NOT_SENT);
+    assertThat(shop.getBalance()).isEqualTo(170);
+  }
+
+  /** An earlier release's first payment, in that zone's log alone, would look the same. */
+  @Test
+  void firstSearchOfAnImportedKeyWaitsForACreditedChannelsZone() {
+    shop.pay(alice.restoreInZone(1), 1, "salary");
+    cluster.listReplicas(1).forEach(Host::pause);
+    TestWallet imported = alice.restoreFromKey();
+
+    assertThat(imported.pay(shop, 70, "rent").status()).isEqualTo(Status.NOT_SENT);
+    cluster.listReplicas(1).forEach(Host::resume);
+    assertThat(imported.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
   }
 
   @Test

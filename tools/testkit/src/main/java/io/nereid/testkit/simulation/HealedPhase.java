@@ -65,6 +65,9 @@ final class HealedPhase {
   /** By wallet, the payment that shows that it can still pay. */
   private final Map<HonestWallet, Payment> trialPayments = new HashMap<>();
 
+  /** The wallets that had reported no signed payment at the heal. */
+  private final List<HonestWallet> walletsWithoutPayment;
+
   HealedPhase(
       RunContext context,
       Wallets wallets,
@@ -81,6 +84,13 @@ final class HealedPhase {
     this.cluster = context.cluster();
     this.simulation = context.getSimulation();
     this.healTime = simulation.getElapsedTime();
+    this.walletsWithoutPayment =
+        wallets.listHonestWallets().stream().filter(wallet -> !hasPaid(wallet)).toList();
+  }
+
+  private static boolean hasPaid(HonestWallet wallet) {
+    return wallet.getOpenPayments().stream().anyMatch(wallet::isPending)
+        || wallet.getVerdicts().values().stream().anyMatch(result -> result.debit() != null);
   }
 
   /**
@@ -266,12 +276,14 @@ final class HealedPhase {
   }
 
   /**
-   * A key without its store, or after its exit, may have paid in a zone whose history is lost. It
-   * must sign nothing until the fallback shows that nobody can tell (docs/payments.md).
+   * A key without its store, before its first payment or after its exit, may have paid in a zone
+   * whose history is lost. It must sign nothing until the fallback shows that nobody can tell
+   * (docs/payments.md).
    */
   private Duration getUnsentDeadline(HonestWallet wallet) {
     Duration deadline = PROGRESS_BOUND;
-    boolean needsEveryZone = wallet.hasLostStore() || wallet.isExiting();
+    boolean needsEveryZone =
+        wallet.hasLostStore() || wallet.isExiting() || walletsWithoutPayment.contains(wallet);
     for (int zone = 0; zone < context.getZoneCount() && needsEveryZone; zone++) {
       if (context.checker().isHistoryLost(zone)) {
         deadline =
