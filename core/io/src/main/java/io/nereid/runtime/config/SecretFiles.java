@@ -51,7 +51,9 @@ public final class SecretFiles {
         isReplaced =
             tryReplace(Files.createTempFile(directory, prefix, ".tmp"), file, content, mode);
       } while (!isReplaced);
-      syncPath(directory);
+      // A write-only directory cannot be opened. Journaling file systems commit a rename with its
+      // file.
+      syncPath(Files.isReadable(directory) ? directory : file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -76,9 +78,13 @@ public final class SecretFiles {
 
   /**
    * Deletes the files that {@link Files#createTempFile} has created with {@code prefix} and the
-   * suffix {@code .tmp}, which a killed process leaves. Those of other users may remain.
+   * suffix {@code .tmp}, which a killed process leaves. Those of other users may remain, and those
+   * in a write-only directory do.
    */
   public static void deleteTemporaryFiles(Path directory, String prefix) throws IOException {
+    if (!Files.isReadable(directory)) {
+      return;
+    }
     Pattern pattern = Pattern.compile(Pattern.quote(prefix) + "[0-9]+\\.tmp");
     try (Stream<Path> entries = Files.list(directory)) {
       entries
