@@ -12,10 +12,15 @@ store ends the wait, since it takes the sequence that the lost transfers need. S
 A `pay` that was refused in that time was at first still `abandoned`, and the simulation's `WalletVerdicts` exempted it. It is now `unknown`, unless the reason stops the lost
 transfer too: a low balance, an exit that has reached the zone, an amount that no refund or withdrawal may have, or a sealed recipient's zone, which simulation seed 8300090 showed to be missing.
 
-**Tests.** `RestoreTest`, `moves-and-exits.test.ts`, and the simulation, whose wallets restore after a disk loss, without the exemption.
+**A copied store** was opened without a restore, and had no such wait. A store now records the change time of an empty file beside it, which no tool can copy. If that differs at
+a start, the store is a copy, and waits like a restored one. An inode's number would not do, since a file system reuses it after `rm -r` and `cp -r`.
 
-**Cost.** 40 s of `unknown` after `restore` or `restoreWallet`.
+**Tests.** `RestoreTest`, `moves-and-exits.test.ts`, the copy of a store in `scenarios/table.ts` for both SDKs, and the simulation, whose wallets restore after a disk loss, without the exemption.
 
-**Limit.** A copy of a store that is opened without a restore is a second device, and `abandoned` speaks only of its own transfers. Take two runs that differ only in whether the other
-device has a transfer in the network. The copy's files and every server's answers are the same in both, so a lookup must answer the same. Only a wait of 40 s in every lookup of
+**Cost.** 40 s of `unknown` after `restore` or `restoreWallet`, after the first use of a copy, and after a `chown -R` or `chmod -R` of the store. That is the longest lifetime that a zone accepts, 30 s,
+and the 10 s by which `zone_time` may lead a block. The SDKs' own lifetime of 20 s is no bound, since their estimate of the zone's time can be 7.5 s ahead after a leader with a fast clock.
+
+**Limit.** A second device has its own store, and `abandoned` speaks only of that store's transfers. So does a copy that keeps the file: a disk's snapshot, or a restore over the original that skips unchanged files.
+A browser's or an application's own store has no such file, and one that an earlier release last opened has no record. Take two runs that differ only in whether the other
+device has a transfer in the network. The store's files and every server's answers are the same in both, so a lookup must answer the same. Only a wait of 40 s in every lookup of
 every wallet would tell them apart, and a live device could still sign after that. `RestoreTest.paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore` is expected to fail.

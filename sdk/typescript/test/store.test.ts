@@ -68,7 +68,7 @@ for (const name of ['short', 'long'.repeat(40)]) {
     await store.save('private');
     assert.equal((await stat(join(path, 'state.json'))).mode & 0o077, 0);
     await store.close();
-    assert.deepEqual(await readdir(path), ['state.json']);
+    assert.deepEqual((await readdir(path)).sort(), ['instance', 'state.json']);
   });
 }
 

@@ -15,6 +15,7 @@ export class FileStore implements WalletStore {
 
   private constructor(
     private readonly directory: string,
+    readonly instanceId: string,
     private readonly unlock: () => Promise<void>,
   ) {
     this.#file = join(directory, 'state.json');
@@ -24,7 +25,7 @@ export class FileStore implements WalletStore {
     await mkdir(path, { recursive: true, mode: 0o700 });
     const directory = await realpath(path);
     await syncDirectory(dirname(directory));
-    return new FileStore(directory, await lockDirectory(directory));
+    return new FileStore(directory, await readInstanceId(directory), await lockDirectory(directory));
   }
 
   load(): Promise<string | undefined> {
@@ -51,6 +52,16 @@ export class FileStore implements WalletStore {
     await writeFile(temporaryFile, content, { mode: 0o600, flush: true });
     await rename(temporaryFile, file);
     await syncDirectory(this.directory);
+  }
+}
+
+/** No tool can copy a file's change time. */
+async function readInstanceId(directory: string): Promise<string> {
+  const marker = await open(join(directory, 'instance'), 'a', 0o600);
+  try {
+    return String((await marker.stat({ bigint: true })).ctimeNs);
+  } finally {
+    await marker.close();
   }
 }
 

@@ -15,6 +15,11 @@ export interface WalletStore {
   save(document: string): Promise<void>;
   /** Without it, the document holds every credit that an exit needs. */
   readonly segments?: SegmentStore;
+  /**
+   * Differs in every copy of the stored data. A wallet whose id has changed lacks the transfers that the
+   * original has signed since, so it waits for them as after `restoreWallet`.
+   */
+  readonly instanceId?: string;
   close?(): Promise<void>;
 }
 

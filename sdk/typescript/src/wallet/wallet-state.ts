@@ -3,7 +3,7 @@ import type { Credit, Debit } from '../client/entries.js';
 import type { Network } from '../client/network.js';
 import { type Address, address, parseAddress } from '../encoding/address.js';
 import { cacheJson, list, optional, parseJson, struct } from '../encoding/codec.js';
-import { bool, hash, type Hex, u32, u64 } from '../encoding/primitives.js';
+import { bool, hash, type Hex, text, u32, u64 } from '../encoding/primitives.js';
 import { InputError, prefixField, StoreError } from '../errors.js';
 import {
   ChannelEvidence,
@@ -13,7 +13,7 @@ import {
   Submission,
 } from '../protocol/channel-types.js';
 import { LedgerHead } from '../protocol/ledger-types.js';
-import { Attempt, Attempts } from './attempts.js';
+import { Attempt, Attempts, UNKNOWN_EXPIRY } from './attempts.js';
 import { CreditSegments, StoredSegment } from './credit-segments.js';
 import type { UnresolvedPayment } from './payment.js';
 import { RecentCredits } from './recent-credits.js';
@@ -42,6 +42,7 @@ const Content = struct({
   closedZones: optional(list(u32)),
   isSearchFinal: optional(bool),
   lostTransferExpiry: optional(u64),
+  instanceId: optional(text),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
@@ -70,6 +71,7 @@ export class WalletState implements ChannelObserver {
   closedZones: readonly number[] = [];
   /** Whether a search directly preceded the channel's first payment, or followed it. */
   isSearchFinal = false;
+  #instanceId: string | undefined;
   readonly #credits = new RecentCredits();
   readonly #segments: CreditSegments;
   /** The pending payments and unpaid withdrawals, by sequence. An exit subtracts them, and must file them. */
@@ -104,6 +106,9 @@ export class WalletState implements ChannelObserver {
       throw prefixField(error, 'store');
     }
     this.#savedDocument = this.#formatDocument();
+    if (this.#instanceId !== undefined && this.#instanceId !== this.store.instanceId)
+      this.attempts.lostTransferExpiry = UNKNOWN_EXPIRY;
+    this.#instanceId = this.store.instanceId;
   }
 
   /** Resolves once every change so far is durable. Concurrent calls share one write. */
@@ -285,6 +290,7 @@ export class WalletState implements ChannelObserver {
       closedZones: this.closedZones,
       isSearchFinal: this.isSearchFinal,
       lostTransferExpiry: this.attempts.lostTransferExpiry,
+      instanceId: this.#instanceId,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
     return JSON.stringify(Object.assign({}, identity, content));
@@ -310,6 +316,7 @@ export class WalletState implements ChannelObserver {
     this.earlierZones = content.earlierZones;
     this.closedZones = content.closedZones ?? [];
     this.attempts.lostTransferExpiry = content.lostTransferExpiry;
+    this.#instanceId = content.instanceId;
     this.isSearchFinal = content.isSearchFinal ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     this.addPendingRecords(content.pending ?? []);

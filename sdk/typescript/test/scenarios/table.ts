@@ -187,6 +187,19 @@ export const DEVICE_SCENARIOS: readonly Scenario[] = [
     ],
   },
   {
+    name: 'a copy of a store calls no payment abandoned while a transfer of the original is valid',
+    steps: [
+      pay('first', 'final'),
+      { do: 'back-up' },
+      getPayment('a', 'abandoned'),
+      interruptSubmission('delay-request', 'kill'),
+      { do: 'restore-backup' },
+      getPayment('a', 'unknown'),
+      RELEASE_REQUESTS,
+      { do: 'resolve-payment', reference: 'a', expect: ['final', 'abandoned'] },
+    ],
+  },
+  {
     name: 'every spelling of a reference is one payment',
     steps: [
       pay('Miete Ma\u0308rz ', 'final'),

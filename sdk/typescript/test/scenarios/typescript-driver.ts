@@ -26,6 +26,7 @@ const handlers: {
       load: () => fileStore.load(),
       save: (document: string) =>
         isDiskFull ? Promise.reject(new Error('ENOSPC')) : fileStore.save(document),
+      instanceId: fileStore.instanceId,
       close: () => fileStore.close(),
     };
     wallet = await (

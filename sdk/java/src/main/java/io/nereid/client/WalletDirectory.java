@@ -11,6 +11,7 @@ import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.DirectoryLock;
 import io.nereid.runtime.config.JsonFiles;
+import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.LocalDisk;
 import java.io.IOException;
@@ -129,6 +130,22 @@ public record WalletDirectory(Path path) {
 
   public IssuedInvoices getIssuedInvoices() {
     return new IssuedInvoices(path.resolve("invoices"));
+  }
+
+  /**
+   * Returns a text that differs in every copy of the store's files, since no tool can copy a file's
+   * change time. The caller holds the store's lock.
+   */
+  String readStoreInstanceId() {
+    Path marker = path.resolve(Wallet.STORE_NAME).resolve("instance");
+    if (!Files.exists(marker)) {
+      SecretFiles.write(marker, new byte[0]);
+    }
+    try {
+      return Files.getAttribute(marker, "unix:ctime").toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Locks the store that {@link Wallet} opens, or throws LockedException. */

@@ -28,6 +28,7 @@ public final class OrphanedTransfers {
 
   private static final TrieKey KEY = TrieKey.ofName("orphans");
   private static final TrieKey LOST_EXPIRY_KEY = TrieKey.ofName("lost-transfer-expiry");
+  private static final TrieKey INSTANCE_KEY = TrieKey.ofName("instance");
   private static final long UNKNOWN_EXPIRY = Long.MAX_VALUE;
 
   record Stored(List<Submission> submissions) {}
@@ -98,6 +99,22 @@ public final class OrphanedTransfers {
   /** Records that this store replaces one whose last transfers may still reach the zone. */
   public void expectLostTransfers() {
     setLostTransferExpiry(UNKNOWN_EXPIRY);
+  }
+
+  /**
+   * Expects lost transfers if the store was last opened with another {@code instanceId}, and so is
+   * a copy. Returns whether anything has changed.
+   */
+  public boolean recordInstance(String instanceId) {
+    String lastId = log.get(INSTANCE_KEY, String.class);
+    if (instanceId.equals(lastId)) {
+      return false;
+    }
+    log.put(INSTANCE_KEY, String.class, instanceId);
+    if (lastId != null) {
+      expectLostTransfers();
+    }
+    return true;
   }
 
   public boolean mayHaveLostTransfers() {

@@ -285,6 +285,17 @@ public final class AsyncWallet implements AutoCloseable {
                     .thenCompose(unused -> reportBalance(view, createDeadline(timeout))));
   }
 
+  /**
+   * Takes the id of this copy of the store's files. A new copy lacks the transfers that its
+   * original has signed since, so it waits for them as after a restore.
+   */
+  public CompletableFuture<Void> recordStoreInstance(String instanceId) {
+    CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
+    return store.getOrphans().recordInstance(instanceId)
+        ? store.commitAfter(done, unused -> {})
+        : done;
+  }
+
   /** Like {@link #refreshEvidence}, and finds the channel's exit and the key's other channels. */
   public CompletableFuture<EvidenceSource> restoreFromNetwork(Duration timeout) {
     CompletableFuture<?> restore =
