@@ -448,6 +448,25 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/DepositView' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/incoming-transfers/{address}:
+    get:
+      operationId: findIncomingTransfers
+      tags: [ledger]
+      description: >-
+        Read the terms of payments to this channel that the ledger may have delivered, by id or by reference.
+        Only a credit or a ledger event with a transfer's id shows that it was delivered.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - { name: id, in: query, description: A transfer's id., schema: { type: string } }
+        - { name: reference, in: query, description: The first 100 transfers with the same canonical reference. Only for the owner's token., schema: { type: string } }
+        - { name: credit, in: query, description: With id and a delegate's token. The hexadecimal form of the credit's Countersignature., schema: { type: string } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/IncomingTransfer.Matches' } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/withdrawals/{zone}/{link_sequence}:
     get:
       operationId: getWithdrawal

@@ -1,13 +1,15 @@
-# Open: a timely delivery is reported as late
+# A timely delivery was reported as late
 
-**Found by.** A model-run tester of the ledger, by reading. The test below shows it.
+**Found by.** A model-run tester of the ledger, by reading.
 
-**Symptom.** The ledger delivers a payment before its invoice's expiry, while no watchtower of the payer's zone answers. The merchant server reports `deposit`, and then `invoice_expired`. When a
-watchtower returns, the payment is `payment_late`, and the invoice stays `expired`. The merchant has the money, and must fulfil the order or return it by a payout.
+**Symptom.** The ledger delivered a payment before its invoice's expiry, and the lookup of its terms failed. The merchant server reported `deposit`, and then `invoice_expired`. When the
+lookup succeeded, the payment was `payment_late`.
 
-**Cause.** `InvoiceExpiry` waits for the credit cursor, but not for `unresolved_deposits`. `DeliveryRecorder.classifyDelivery` then takes any payment of an expired invoice as late.
+**Cause.** `InvoiceExpiry` waited for the credit cursor, but not for `unresolved_deposits`.
 
-**Possible fix.** Defer the expiry of an invoice while an unresolved deposit has its amount and falls within its lifetime. That needs the deposit's amount, sequence and time as columns, and a bound, since the
-lookup may [never succeed](bug-delivered-payment-pays-no-invoice.md). Paying the expired invoice is unsafe: the shop may have cancelled the order at `invoice_expired`. Neither was attempted.
+**Fix.** An invoice stays open while an unresolved deposit has its amount, follows its creation and precedes its expiry. The ledger now [has the terms](bug-delivered-payment-pays-no-invoice.md), so that
+lasts only while it is down. Paying the expired invoice was rejected: the shop may have cancelled the order at `invoice_expired`.
 
-**Test.** `MerchantLostPayerZoneIT.timelyDeliveryIsNotLateIfItsLookupIs`, which is expected to fail.
+**Test.** `MerchantLostPayerZoneIT.timelyDeliveryIsNotLateIfItsLookupIs`.
+
+**Cost.** Such an invoice expires late. If an earlier release's ledger included the claim and the payer's watchtowers never return, it stays open, since nobody can tell whether it is paid.

@@ -27,6 +27,8 @@ const TARGET_PAGE_MILLIS = 2000;
 /** A search's page with fewer entries than this, or than its limit, holds every match. */
 const MIN_FULL_SEARCH_PAGE = 16;
 const POLL_INTERVAL_MILLIS = 1000;
+/** How long a silent ledger delays a page. */
+const PAGE_LOOKUP_TIMEOUT_MILLIS = 5000;
 
 /** A node is trusted to omit no entry that matches a filter. */
 export interface ListOptions extends CallOptions {
@@ -42,6 +44,8 @@ export interface ListOptions extends CallOptions {
   readonly depositId?: Hex;
   /** Only the debits that refund the payment with this id. */
   readonly refundsOf?: Hex;
+  /** With false, a deposit that is a delivered payment lacks its sender and reference. Default: true. */
+  readonly resolveDeliveries?: boolean;
 }
 
 export interface PageOptions extends ListOptions {
@@ -63,6 +67,12 @@ export interface Page<E> {
   readonly headSequence: bigint;
   /** The `from` of the next page, or undefined after the last one. */
   readonly next: bigint | undefined;
+}
+
+/** Adds to an entry what only the ledger knows about it. */
+export interface DeliveryResolver<E> {
+  needsLookup(entry: E): boolean;
+  resolveEntry(entry: E, options: CallOptions): Promise<E>;
 }
 
 const isSearch = ({ reference, depositId, refundsOf }: ListOptions): boolean =>
@@ -105,6 +115,7 @@ export class Chain<E extends ChainEntry> {
     private readonly endpoint: ChannelEndpoint,
     private readonly format: ChainFormat<unknown, E>,
     private readonly acceptEntries?: (entries: readonly E[]) => Promise<readonly E[]>,
+    private readonly resolver?: DeliveryResolver<E>,
   ) {}
 
   async getPage(options: PageOptions = {}): Promise<Page<E>> {
@@ -132,8 +143,9 @@ export class Chain<E extends ChainEntry> {
       entries.length > 0 || !hasMore,
       `the page from ${from} is empty, but head_sequence is ${headSequence}`,
     );
+    const matches = entries.filter((entry) => matchesFilters(entry, options));
     return {
-      entries: entries.filter((entry) => matchesFilters(entry, options)),
+      entries: options.resolveDeliveries === false ? matches : await this.#resolvePage(matches, options),
       headSequence,
       next: hasMore ? cursor.sequence : undefined,
     };
@@ -174,10 +186,13 @@ export class Chain<E extends ChainEntry> {
             monitor.acceptAnswer();
             resumption.acceptAnswer();
             for (const entry of entries) {
+              const resolved = this.resolver?.needsLookup(entry)
+                ? await waitForResolution(this.resolver, entry, monitor, signal)
+                : entry;
               if (isAborted()) return;
               cursor.advance(entry);
               attemptIndex = 0;
-              yield entry;
+              yield resolved;
             }
           }
           monitor.startConnecting();
@@ -202,6 +217,26 @@ export class Chain<E extends ChainEntry> {
     }
   }
 
+  /** After the first timeout, it only marks the entries that need a lookup. */
+  async #resolvePage(entries: readonly E[], options: CallOptions): Promise<readonly E[]> {
+    const { resolver } = this;
+    if (!resolver || !entries.some((entry) => resolver.needsLookup(entry))) return entries;
+    return this.endpoint.runCall(options, async (signal) => {
+      const results: E[] = [];
+      let isSilent = false;
+      for (const entry of entries) {
+        let result: E | undefined = entry;
+        if (resolver.needsLookup(entry)) {
+          const lookupOptions = { signal, timeoutMillis: PAGE_LOOKUP_TIMEOUT_MILLIS };
+          result = isSilent ? undefined : await ignoreTimeout(resolver.resolveEntry(entry, lookupOptions));
+          isSilent = !result;
+        }
+        results.push(result ?? { ...entry, isDeliveryUnknown: true });
+      }
+      return results;
+    });
+  }
+
   /** Sizes each page by the time that the last one took, so that a slow link makes progress. */
   async *#readPages(first: bigint, options: ListOptions): AsyncGenerator<readonly E[]> {
     let from: bigint | undefined = first;
@@ -218,7 +253,7 @@ export class Chain<E extends ChainEntry> {
 
   /** Catches up with binary pages, which are cheaper to decode, then reads the live stream. */
   async *#followChain(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
-    for await (const entries of this.#readPages(cursor.sequence, { signal })) {
+    for await (const entries of this.#readPages(cursor.sequence, { signal, resolveDeliveries: false })) {
       // An empty page is no sign of a connection: a gateway serves it from the watchtowers during an outage.
       if (entries.length > 0) yield entries;
     }
@@ -259,6 +294,23 @@ export class Chain<E extends ChainEntry> {
 
   async #storeEntries(entries: readonly E[]): Promise<readonly E[]> {
     return this.acceptEntries && entries.length > 0 ? this.acceptEntries(entries) : entries;
+  }
+}
+
+/** A stream yields an entry once, so it waits for the ledger, and reports that as a lost connection. */
+async function waitForResolution<E>(
+  resolver: DeliveryResolver<E>,
+  entry: E,
+  monitor: ConnectionMonitor,
+  signal: AbortSignal,
+): Promise<E> {
+  monitor.startConnecting();
+  for (;;) {
+    const resolved = await ignoreTimeout(resolver.resolveEntry(entry, { signal }), signal);
+    if (resolved) {
+      monitor.acceptAnswer();
+      return resolved;
+    }
   }
 }
 

@@ -55,25 +55,37 @@ export class ChannelEndpoint {
     }
   }
 
-  async read<T>(
+  read<T>(
     codec: Codec<T>,
     subpath: string,
     signal: AbortSignal | undefined,
     onHeaders?: NodeRequest['onHeaders'],
   ): Promise<T> {
+    return this.#sendAuthorized(this.nodes, signal, (authorization) => {
+      const headers = { authorization, accept: BINARY_MEDIA_TYPE };
+      return this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal, onHeaders });
+    });
+  }
+
+  readLedger<T>(codec: Codec<T>, path: string, signal: AbortSignal): Promise<T> {
+    const { ledger } = this.network;
+    return this.#sendAuthorized(ledger, signal, (authorization) =>
+      ledger.fetchJson(codec, { path, headers: { authorization }, signal }),
+    );
+  }
+
+  async #sendAuthorized<T>(
+    nodes: NodeGroup,
+    signal: AbortSignal | undefined,
+    send: (authorization: string) => Promise<T>,
+  ): Promise<T> {
     for (let attemptIndex = 0; ; attemptIndex++) {
       const authorization = await this.#getToken();
       try {
-        const headers = { authorization, accept: BINARY_MEDIA_TYPE };
-        return await this.nodes.fetchBinary(codec, {
-          path: this.#getPath(subpath),
-          headers,
-          signal,
-          onHeaders,
-        });
+        return await send(authorization);
       } catch (error) {
         if (!(await this.#renewToken(error, authorization))) throw error;
-        if (attemptIndex > 0) await this.nodes.backOff(attemptIndex, error as Error, signal);
+        if (attemptIndex > 0) await nodes.backOff(attemptIndex, error as Error, signal);
       }
     }
   }

@@ -1,12 +1,14 @@
 import { type Address, parseAddress } from '../encoding/address.js';
 import { requireEqual, ZoneSealedError } from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
-import { ChannelEvidence, TitleProof, type Totals } from '../protocol/channel-types.js';
+import { ChannelEvidence, TitleProof, type Totals, type Transfer } from '../protocol/channel-types.js';
+import { computeTransferId } from '../protocol/hashes.js';
 import type { Verifier } from '../protocol/verifier.js';
 import { Chain } from './chain.js';
 import { type ChannelAccess, ChannelEndpoint } from './channel-endpoint.js';
 import { verifyWhenConfirmed } from './confirmation.js';
 import { type CallOptions, ignoreTimeout } from './deadline.js';
+import { addTerms, DeliveryReader } from './deliveries.js';
 import { type Credit, CREDIT_CHAIN, type Debit, DEBIT_CHAIN } from './entries.js';
 import { Ledger } from './ledger.js';
 import type { Network } from './network.js';
@@ -59,6 +61,7 @@ export class Channel {
   /** Incoming payments and deposits: the credit chain. */
   readonly credits: Chain<Credit>;
   readonly #endpoint: ChannelEndpoint;
+  readonly #deliveries: DeliveryReader;
   readonly #observer: ChannelObserver | undefined;
   readonly #usesWatchtowers: boolean;
 
@@ -75,9 +78,33 @@ export class Channel {
       await observer?.acceptEntries(debits, []);
       return debits;
     });
-    this.credits = new Chain(this.#endpoint, CREDIT_CHAIN, async (credits) => {
+    this.#deliveries = new DeliveryReader(this.#endpoint);
+    const acceptCredits = async (credits: readonly Credit[]) => {
       await observer?.acceptEntries([], credits);
       return observer ? credits.map((credit) => observer.annotateCredit(credit)) : credits;
+    };
+    this.credits = new Chain(this.#endpoint, CREDIT_CHAIN, acceptCredits, {
+      needsLookup: ({ source }) => source === 'deposit',
+      resolveEntry: async (credit, options) => {
+        const terms = await this.runCall(options, (signal) => this.#deliveries.findTerms(credit, signal));
+        return terms ? this.#describeDelivery(credit, terms) : credit;
+      },
+    });
+  }
+
+  /**
+   * Returns the payments with exactly `reference` that the ledger has delivered after a seal, which a search
+   * of `credits` omits. It needs the owner's key, and the ledger once any zone is sealed.
+   */
+  findDeliveries(reference: string, options: CallOptions = {}): Promise<Credit[]> {
+    return this.runCall(options, async (signal) => {
+      const credits: Credit[] = [];
+      for (const terms of await this.#deliveries.findCandidates(reference, signal)) {
+        const search = { ...options, signal, depositId: computeTransferId(terms), resolveDeliveries: false };
+        for await (const credit of this.credits.list(search))
+          credits.push(this.#describeDelivery(credit, terms));
+      }
+      return credits;
     });
   }
 
@@ -126,6 +153,11 @@ export class Channel {
 
   protected runCall<T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
     return this.#endpoint.runCall(options, run);
+  }
+
+  #describeDelivery(credit: Credit, terms: Transfer): Credit {
+    const delivery = addTerms(credit, terms);
+    return this.#observer?.annotateCredit(delivery) ?? delivery;
   }
 
   async #getExitPayout(options: CallOptions): Promise<bigint> {

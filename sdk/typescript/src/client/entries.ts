@@ -32,12 +32,17 @@ export interface Debit extends ChainEntry {
   readonly record: StateRecord;
 }
 
-/** An incoming payment, deposit or reclaim. Only a payment has a sender and a reference. */
+/**
+ * An incoming payment, deposit or reclaim. Only a payment has a sender and a reference. One that the ledger
+ * has delivered after a seal has them too, but has the source `deposit` and no receipt.
+ */
 export interface Credit extends ChainEntry {
   readonly source: CreditRecord['source'];
   readonly sender?: Address;
   /** Whether it arrived after its invoice expired. Present for a wallet's 256 newest invoices. */
   readonly isLate?: boolean;
+  /** True in a page, never in a stream, if this deposit may be a delivery and the ledger did not answer. */
+  readonly isDeliveryUnknown?: boolean;
   readonly record: CreditRecord;
 }
 

@@ -1,8 +1,10 @@
 import type { Channel } from '../client/channel.js';
-import type { CallOptions } from '../client/deadline.js';
+import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
 import type { Credit } from '../client/entries.js';
 import { InputError } from '../errors.js';
 import type { Invoice } from './invoice.js';
+
+const OPTIONAL_LOOKUP_TIMEOUT_MILLIS = 3000;
 
 export type InvoiceState = {
   /** Second payments and wrong amounts under the invoice's reference. `refund` returns one. */
@@ -23,9 +25,20 @@ export async function getInvoiceState(
   if (merchant !== channel.address)
     throw new InputError(`its merchant is ${merchant}, not ${channel.address}`, 'invoice');
   const { zoneTime } = await channel.getView(options);
-  const credits: Credit[] = [];
-  for await (const credit of channel.credits.list({ ...options, reference }))
-    credits.push({ ...credit, isLate: credit.time.getTime() > expiresAt });
+  const matches: Credit[] = [];
+  for await (const credit of channel.credits.list({ ...options, reference })) matches.push(credit);
+  // A timely payment with a receipt answers the question, also while the ledger is down.
+  const deliveries = matches.some((credit) => credit.amount === amount && credit.time.getTime() <= expiresAt)
+    ? await ignoreTimeout(
+        channel.findDeliveries(reference, {
+          ...options,
+          timeoutMillis: Math.min(options.timeoutMillis ?? Infinity, OPTIONAL_LOOKUP_TIMEOUT_MILLIS),
+        }),
+      )
+    : await channel.findDeliveries(reference, options);
+  const credits = [...matches, ...(deliveries ?? [])]
+    .sort((first, second) => Number(first.sequence - second.sequence))
+    .map((credit) => ({ ...credit, isLate: credit.time.getTime() > expiresAt }));
   const payment = credits.find((credit) => credit.amount === amount);
   const otherCredits = credits.filter((credit) => credit !== payment);
   if (payment) return { status: payment.isLate ? 'late' : 'paid', payment, otherCredits };

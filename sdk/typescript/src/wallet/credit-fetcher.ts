@@ -34,7 +34,7 @@ export async function fetchMissingCredits(
     for (let pageSize = FIRST_PAGE_SIZE, gap; (gap = state.getCredits().findLastGap());) {
       const from = gap.to - gap.from < pageSize ? gap.from : gap.to - pageSize + 1n;
       for (let next = from; next <= gap.to;) {
-        const options = { signal, timeoutMillis: PAGE_TIMEOUT_MILLIS };
+        const options = { signal, timeoutMillis: PAGE_TIMEOUT_MILLIS, resolveDeliveries: false };
         const limit = Number(gap.to - next) + 1;
         const { entries } = await channel.credits.getPage({ ...options, from: next, limit });
         if (entries.length === 0) return;

@@ -87,7 +87,7 @@ export async function depositOnce(
       : keyChannels.getChannel(parseAddress(order.recipient).zone);
   const cause = `deposit ${depositId} to ${order.recipient} is on the ledger, but its zone has not credited it yet`;
   return pollLedger(network, options, cause, async (pollOptions) => {
-    for await (const credit of credits.list({ ...pollOptions, depositId }))
+    for await (const credit of credits.list({ ...pollOptions, depositId, resolveDeliveries: false }))
       return { ...credit, duplicate: earlierOrder !== undefined };
     return undefined;
   });

@@ -15,7 +15,8 @@ const ROW_COUNT = 10;
 
 interface Row {
   readonly credit: Credit;
-  readonly receipt: Receipt;
+  /** A payment that the ledger has delivered has none. */
+  readonly receipt: Receipt | undefined;
   readonly refundedTotal: bigint;
 }
 
@@ -44,18 +45,24 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
     },
     {
       title: '',
-      renderCell: (row) => (
-        <div class="row actions">
-          <button
-            onClick={() =>
-              downloadJson(`receipt-${row.credit.id.slice(0, 12)}.json`, Receipt.toJson(row.receipt))
-            }
-          >
-            Receipt
-          </button>
-          <RefundButton key={row.credit.id} shop={shop} row={row} currency={currency} />
-        </div>
-      ),
+      renderCell: ({ credit, receipt, refundedTotal }) =>
+        !receipt ? (
+          <span class="muted">Delivered by the ledger</span>
+        ) : (
+          <div class="row actions">
+            <button
+              onClick={() => downloadJson(`receipt-${credit.id.slice(0, 12)}.json`, Receipt.toJson(receipt))}
+            >
+              Receipt
+            </button>
+            <RefundButton
+              key={credit.id}
+              shop={shop}
+              row={{ credit, receipt, refundedTotal }}
+              currency={currency}
+            />
+          </div>
+        ),
     },
   ];
   const searchField = (
@@ -90,7 +97,7 @@ function RefundButton({
   currency,
 }: {
   shop: PaymentTracker;
-  row: Row;
+  row: Row & { readonly receipt: Receipt };
   currency: Currency;
 }) {
   const amount = credit.amount - refundedTotal;
@@ -121,7 +128,10 @@ function RefundButton({
 
 async function fetchRows(wallet: Wallet, reference: string | undefined): Promise<Row[]> {
   const credits = await readNewest(wallet.credits, ROW_COUNT, reference);
-  const rows = credits.flatMap((credit) => (credit.receipt ? [{ credit, receipt: credit.receipt }] : []));
+  const deliveries = reference === undefined ? [] : await wallet.findDeliveries(reference, READ_OPTIONS);
+  const rows = [...deliveries, ...credits].flatMap((credit) =>
+    credit.sender ? [{ credit, receipt: credit.receipt }] : [],
+  );
   return Promise.all(
     rows.map(async (row) => {
       const { entries } = await wallet.debits.getPage({ ...READ_OPTIONS, refundsOf: row.credit.id });

@@ -14,6 +14,7 @@ import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.Outcome;
@@ -112,6 +113,7 @@ class JsonSchemaTest {
             SupportLookup.Answer.class,
             AccountView.class,
             DepositView.class,
+            IncomingTransfer.Matches.class,
             WithdrawalView.class,
             ExitPage.class,
             ExitView.class,

@@ -6,12 +6,15 @@ import io.nereid.client.rpc.ChainFeed;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.DeliveryReader;
 import io.nereid.client.rpc.LedgerHttpClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.Balance;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.IncomingTransfer;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
@@ -217,6 +220,50 @@ public final class ChannelViewer {
             .toList());
   }
 
+  /**
+   * Returns the terms of the payment that {@code credit} holds, if the ledger has delivered it
+   * after a seal. Such a credit is a deposit. It throws {@code UNAVAILABLE} if a deposit follows a
+   * seal and the ledger does not answer.
+   */
+  public Optional<Transfer> findDelivery(CreditRecord credit) {
+    return credit.source() != CreditRecord.Source.DEPOSIT
+        ? Optional.empty()
+        : connection
+            .await(() -> createDeliveryReader().findDelivery(credit, timeout))
+            .map(IncomingTransfer::terms);
+  }
+
+  /**
+   * Returns the entry of {@code credit}, with the payer and the reference of its {@link
+   * #findDelivery delivery}.
+   */
+  public HistoryEntry describeCredit(CreditRecord credit) {
+    HistoryEntry entry = HistoryEntry.fromCredit(credit, getAmounts());
+    return findDelivery(credit).map(entry::withTerms).orElse(entry);
+  }
+
+  /**
+   * Returns the deposits that are {@link #findDelivery deliveries} with {@code reference}, which
+   * {@link #findByReference} omits. It needs the owner's key.
+   */
+  public List<CreditRecord> findDeliveriesByReference(String reference) {
+    List<CreditRecord> credits = new ArrayList<>();
+    for (IncomingTransfer transfer :
+        connection.await(() -> createDeliveryReader().findCandidates(reference, timeout))) {
+      VerificationException.require(
+          References.canonicalize(transfer.terms().reference())
+              .equals(References.canonicalize(reference)),
+          "the ledger's transfer %s lacks the reference '%s'",
+          transfer.computeId(),
+          reference);
+      connection
+          .await(() -> reader.findDeposit(transfer.computeId(), timeout))
+          .ifPresent(credits::add);
+    }
+    credits.sort(Comparator.comparingLong(CreditRecord::getCreditSequence));
+    return storeLastCredit(credits);
+  }
+
   /** Returns the first sequence that the zone signed at or after {@code timeMillis}. */
   public <R> long findFirstSince(Chain<R> chain, long timeMillis) {
     return connection.await(
@@ -227,6 +274,10 @@ public final class ChannelViewer {
 
   public <R> Subscription<R> subscribe(Chain<R> chain, long fromSequence) {
     return new Subscription<>(reader.openFeed(chain, fromSequence));
+  }
+
+  private DeliveryReader createDeliveryReader() {
+    return connection.getNetwork().createDeliveryReader(credentials);
   }
 
   private Deadline createDeadline() {

@@ -54,6 +54,7 @@ final class Chain {
   private final Hash networkId;
   private final SigningKey key;
   private final BlockStore store;
+  private final TransferStore transfers;
   private final ContractSnapshotFile snapshotFile;
   private final RollbackGuard rollbackGuard;
   private final Contract contract;
@@ -114,6 +115,9 @@ final class Chain {
     }
     this.rollbackGuard =
         new RollbackGuard(environment.disk(), identity, genesis, store, this::getHeight);
+    this.transfers =
+        new TransferStore(
+            loop, environment.disk().openDirectory("transfers"), identity.resolve("transfers"));
     this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
     this.expiringOrders = new ExpiringOrders(contract, genesis);
   }
@@ -150,6 +154,10 @@ final class Chain {
 
   ClaimQueue getQueue() {
     return queue;
+  }
+
+  TransferStore getTransfers() {
+    return transfers;
   }
 
   ExpiringOrders getExpiringOrders() {
@@ -189,7 +197,12 @@ final class Chain {
     return store.tryReadBlocks(fromHeight, (int) count, callback);
   }
 
+  /** No block may deliver a transfer whose terms a crash can lose. */
   private void produceBlock() {
+    transfers.syncAndRun(this::appendBlock);
+  }
+
+  private void appendBlock() {
     long startNanos = loop.nanoTime();
     ClaimQueue.Selection selection = queue.fillBlock();
     List<LedgerEvent> events = contract.finishBlock(selection.windowsPaused());

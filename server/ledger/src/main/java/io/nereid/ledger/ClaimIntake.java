@@ -4,9 +4,13 @@ import io.nereid.ledger.contract.ClaimVerifier;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -21,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Verifies claims on worker threads and offers them to the queue. HTTP clients and nodes each have
@@ -111,14 +116,52 @@ final class ClaimIntake {
     ClaimVerifier currentVerifier = verifier;
     loop.compute(
         () -> slice.stream().map(claim -> verify(currentVerifier, claim, fromWatchtower)).toList(),
-        offers -> {
-          claimsInFlight -= slice.stream().mapToInt(ClaimIntake::getWeight).sum();
-          for (Function<Chain, ClaimResult> offer : offers) {
-            results.add(offer.apply(chain));
-            resultCounts.merge(results.getLast().status(), 1L, Long::sum);
-          }
-          submitSlice(claims, fromWatchtower, results, callback);
-        });
+        offers ->
+            chain
+                .getTransfers()
+                .runWriter(
+                    () -> {
+                      applyOffers(slice, offers, results);
+                      submitSlice(claims, fromWatchtower, results, callback);
+                    }));
+  }
+
+  private void applyOffers(
+      List<Claim> slice, List<Function<Chain, ClaimResult>> offers, List<ClaimResult> results) {
+    claimsInFlight -= slice.stream().mapToInt(ClaimIntake::getWeight).sum();
+    for (Function<Chain, ClaimResult> offer : offers) {
+      results.add(offer.apply(chain));
+      resultCounts.merge(results.getLast().status(), 1L, Long::sum);
+    }
+  }
+
+  /** Returns {@code result}, having kept the terms of the debits that a delivery may follow. */
+  private ClaimResult storeTransfers(Claim verified, ClaimResult result) {
+    if (result.status() == ClaimResult.Status.QUEUED) {
+      listDebits(verified)
+          .filter(chain.createReader()::isUnsettled)
+          .forEach(
+              debit ->
+                  chain
+                      .getTransfers()
+                      .addTransfer(debit.transfer().id(), IncomingTransfer.of(debit)));
+    }
+    return result;
+  }
+
+  private static Stream<DebitEvidence> listDebits(Claim claim) {
+    return switch (claim instanceof Claim.Expiring expiring ? expiring.claim() : claim) {
+      case Claim.Payments payments ->
+          Stream.concat(
+              payments.debits().stream(), payments.receipts().stream().map(Receipt::debit));
+      case Claim.Received received -> Stream.of(received.receipt().debit());
+      case Claim.Exit exit -> Stream.ofNullable(exit.state()).map(StateEvidence::debit);
+      case Claim.Challenge challenge ->
+          Stream.concat(
+              Stream.ofNullable(challenge.state()).map(StateEvidence::debit),
+              Stream.ofNullable(challenge.unopened()));
+      default -> Stream.empty();
+    };
   }
 
   /**
@@ -148,9 +191,11 @@ final class ClaimIntake {
           topologyZoneCount);
       if (claim instanceof Claim.Expiring expiring) {
         return admitOrder(
-            expiring, queue -> queue.offer(instruction), queue -> queue.lookUp(instruction));
+            expiring,
+            queue -> storeTransfers(claim, queue.offer(instruction)),
+            queue -> queue.lookUp(instruction));
       }
-      return chain -> chain.getQueue().offer(instruction, fromWatchtower);
+      return chain -> storeTransfers(claim, chain.getQueue().offer(instruction, fromWatchtower));
     } catch (VerificationException | MalformedException e) {
       ClaimResult rejection = ClaimResult.ofRejection(e);
       if (claim instanceof Claim.Expiring expiring && verifier.hasValidSignature(expiring)) {

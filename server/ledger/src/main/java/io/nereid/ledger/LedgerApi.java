@@ -33,7 +33,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ledger's HTTP API. Everything on the ledger is public, and each claim is its own authority.
+ * The ledger's HTTP API. All but a transfer's terms is public, and each claim is its own authority.
  */
 final class LedgerApi {
   /** The largest claim in JSON, of 64 receipts with the longest paths and references, is less. */
@@ -64,6 +64,10 @@ final class LedgerApi {
     router.addRoute("POST", "/v1/claims", (exchange, _) -> submitClaim(exchange));
     router.addRoute("POST", "/v1/claims/batch", (exchange, _) -> submitBatch(exchange));
     router.addRoute("GET", "/v1/ledger/blocks", (exchange, _) -> sendBlocks(exchange));
+    router.addRoute(
+        "GET",
+        "/v1/incoming-transfers/{address}",
+        new IncomingTransfersRoute(loop, chain.getTransfers(), this::requireHead));
     addRead("/v1/genesis", (_, _) -> genesis);
     addRead("/v1/ledger/head", (_, _) -> requireHead());
     addRead("/v1/status", (_, _) -> getStatus());

@@ -112,6 +112,7 @@ final class ServerRequests {
                   "/v1/audit?epoch=1",
                   "/v1/deposits/" + Hash.ZERO,
                   "/v1/exits/" + owner,
+                  "/v1/incoming-transfers/" + owner + "?id=" + Hash.ZERO,
                   "/v1/ledger/blocks?from=1&limit=2",
                   "/v1/withdrawals/0/1",
                   "/v1/zones/0/cursors",

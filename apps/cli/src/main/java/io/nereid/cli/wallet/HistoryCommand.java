@@ -8,16 +8,24 @@ import io.nereid.client.Connection;
 import io.nereid.client.HistoryEntry;
 import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.Futures;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.CreditRecord;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,6 +81,8 @@ final class HistoryCommand implements Callable<Integer> {
       description = "Read from the watchtowers, which outlive the zone.")
   boolean watchtowers;
 
+  private boolean isLedgerSilent;
+
   @Override
   public Integer call() {
     Ranges.require("--limit", limit, 1, MAX_LIMIT);
@@ -88,9 +98,9 @@ final class HistoryCommand implements Callable<Integer> {
       List<HistoryEntry> entries = new ArrayList<>();
       HistoryEntry.merge(
           select(viewer, Chain.STATES, direction == Direction.RECEIVED ? null : heads.state()),
-          select(viewer, Chain.CREDITS, direction == Direction.SENT ? null : heads.credit()),
+          selectCredits(viewer, direction == Direction.SENT ? null : heads.credit()),
           state -> entries.add(HistoryEntry.fromState(state, amounts)),
-          credit -> entries.add(HistoryEntry.fromCredit(credit, amounts, invoices.isLate(credit))));
+          credit -> entries.add(describeCredit(viewer, invoices, credit)));
       output.printResult(
           new Result(viewer.getAddress(), amounts.currency().code(), entries),
           entries.isEmpty()
@@ -119,6 +129,43 @@ final class HistoryCommand implements Callable<Integer> {
             Terminal.sanitize(entry.reference()),
             entry.late() == null ? status : " (late: the invoice had expired)")
         .stripTrailing();
+  }
+
+  private HistoryEntry describeCredit(
+      ChannelViewer viewer, IssuedInvoices invoices, CreditRecord credit) {
+    return readDeliveries(() -> invoices.describeCredit(viewer, credit))
+        .orElseGet(
+            () -> HistoryEntry.fromCredit(credit, viewer.getAmounts(), invoices.isLate(credit)));
+  }
+
+  /** The history stays readable while the ledger is down, at the cost of one timeout. */
+  private <T> Optional<T> readDeliveries(Supplier<T> lookup) {
+    try {
+      return isLedgerSilent ? Optional.empty() : Optional.of(lookup.get());
+    } catch (ApiException e) {
+      if (!Futures.hasCode(e, ErrorCode.UNAVAILABLE)) {
+        throw e;
+      }
+      isLedgerSilent = true;
+      output.printProgress(
+          "A payment that the ledger has delivered may be omitted, or shown as a plain deposit: "
+              + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  /** A zone's search omits the payments that the ledger has delivered. */
+  private Iterator<CreditRecord> selectCredits(ChannelViewer viewer, @Nullable CreditRecord head) {
+    String text = reference;
+    if (head == null || text == null || read.delegationFile != null) {
+      return select(viewer, Chain.CREDITS, head);
+    }
+    return Stream.concat(
+            viewer.findByReference(Chain.CREDITS, text, limit).stream(),
+            readDeliveries(() -> viewer.findDeliveriesByReference(text)).orElse(List.of()).stream())
+        .sorted(Comparator.comparingLong(CreditRecord::getCreditSequence))
+        .limit(limit)
+        .iterator();
   }
 
   private <R> Iterator<R> select(ChannelViewer viewer, Chain<R> chain, @Nullable R head) {

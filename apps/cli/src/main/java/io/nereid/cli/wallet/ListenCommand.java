@@ -114,6 +114,7 @@ public final class ListenCommand implements Callable<Integer> {
                         receivedCredits::saveCredits,
                         new Reporter())
                     .markLateCredits(invoices::isLate)
+                    .markLateDeliveries(invoices::isDeliveryLate)
                     .limitRejections(maxRejections);
             if (lock != null) {
               return forwarder.run(lock.disk(), fromSequence);

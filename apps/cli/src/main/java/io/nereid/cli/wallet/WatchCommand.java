@@ -98,7 +98,8 @@ final class WatchCommand implements Callable<Integer> {
       printChain(
           viewer,
           Chain.CREDITS,
-          (credit, amounts) -> HistoryEntry.fromCredit(credit, amounts, invoices.isLate(credit)),
+          (credit, _) ->
+              retryWhileUnavailable(() -> invoices.describeCredit(viewer, credit), check),
           check);
     }
   }

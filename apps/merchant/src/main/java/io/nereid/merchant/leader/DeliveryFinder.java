@@ -2,13 +2,13 @@ package io.nereid.merchant.leader;
 
 import io.nereid.client.Connection;
 import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.DeliveryReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.protocol.api.IncomingDebits;
+import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,12 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out which deposits are payments that the ledger has delivered after a seal. The ledger
- * keeps only their ids, so the terms come from the watchtowers of the payer's zone.
+ * Finds out which deposits are payments that the ledger has delivered after a seal. The watchtowers
+ * of the payer's zone supply the terms while the ledger is down, and those that an earlier
+ * release's ledger did not keep.
  */
 record DeliveryFinder(Connection connection, ReadCredentials owner) {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryFinder.class);
@@ -33,26 +35,22 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
   /**
    * An id that is in neither component is an ordinary deposit.
    *
-   * @param debits the delivered payments, by id
+   * @param transfers the delivered payments, by id
    * @param unresolvedIds the ids that neither the ledger nor a watchtower has explained
    */
-  record Result(Map<Hash, DebitEvidence> debits, Set<Hash> unresolvedIds) {
+  record Result(Map<Hash, IncomingTransfer> transfers, Set<Hash> unresolvedIds) {
     static final Result EMPTY = new Result(Map.of(), Set.of());
+
+    private void addTransfer(IncomingTransfer transfer) {
+      Hash id = transfer.computeId();
+      transfers.put(id, transfer);
+      unresolvedIds.remove(id);
+    }
   }
 
   /** Returns false if no zone was sealed up to {@code ledgerHeight}. It needs no ledger. */
   boolean mayHaveDeliveries(long ledgerHeight) {
-    NetworkClient network = connection.getNetwork();
-    return connection.await(
-        () ->
-            network
-                .getVerifier()
-                .findHead()
-                .filter(head -> head.getHeight() >= ledgerHeight)
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> network.fetchHeadFromZone(owner.channel().zone(), TIMEOUT))
-                .thenApply(head -> head.getHeight() < ledgerHeight || hasSealedZone(head))
-                .exceptionally(_ -> true));
+    return connection.await(() -> createReader().mayHaveDeliveries(ledgerHeight));
   }
 
   Result findDeliveries(List<Hash> ids) {
@@ -61,7 +59,7 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
     }
     // The event loop changes it, while this thread waits.
     Result result = new Result(new HashMap<>(), new HashSet<>(ids));
-    connection.await(() -> runInChunks("the ledger", ids, chunk -> removeDeposits(chunk, result)));
+    connection.await(() -> runInChunks("the ledger", ids, chunk -> askLedger(chunk, result)));
     List<Hash> remainingIds = ids.stream().filter(result.unresolvedIds::contains).toList();
     connection.await(
         () ->
@@ -72,16 +70,22 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
     return result;
   }
 
-  private CompletableFuture<Void> removeDeposits(List<Hash> ids, Result result) {
+  private CompletableFuture<Void> askLedger(List<Hash> ids, Result result) {
+    DeliveryReader reader = createReader();
     return Futures.joinAll(
         ids.stream()
-            .map(
+            .flatMap(
                 id ->
-                    connection
-                        .getNetwork()
-                        .getLedger()
-                        .findDeposit(id, TIMEOUT)
-                        .thenAccept(found -> found.ifPresent(_ -> result.unresolvedIds.remove(id))))
+                    Stream.of(
+                        reader
+                            .findTransfer(id, TIMEOUT)
+                            .thenAccept(found -> found.ifPresent(result::addTransfer)),
+                        connection
+                            .getNetwork()
+                            .getLedger()
+                            .findDeposit(id, TIMEOUT)
+                            .thenAccept(
+                                found -> found.ifPresent(_ -> result.unresolvedIds.remove(id)))))
             .toList());
   }
 
@@ -95,12 +99,8 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
             reader
                 .findIncomingDebits(zone, chunk, TIMEOUT)
                 .thenAccept(
-                    debits -> {
-                      for (DebitEvidence debit : debits) {
-                        result.debits.put(debit.transfer().id(), debit);
-                        result.unresolvedIds.remove(debit.transfer().id());
-                      }
-                    }));
+                    debits ->
+                        debits.stream().map(IncomingTransfer::of).forEach(result::addTransfer)));
   }
 
   /** Stops at the first failure, so that a silent {@code source} costs one timeout. */
@@ -118,7 +118,7 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
         });
   }
 
-  private static boolean hasSealedZone(LedgerHead head) {
-    return IntStream.range(0, head.getZoneCount()).anyMatch(head::isSealed);
+  private DeliveryReader createReader() {
+    return connection.getNetwork().createDeliveryReader(owner);
   }
 }

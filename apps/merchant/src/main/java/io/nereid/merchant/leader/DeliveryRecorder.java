@@ -9,8 +9,8 @@ import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.Sql;
 import io.nereid.merchant.store.StoredInvoice;
 import io.nereid.merchant.store.UnresolvedDeposits;
+import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.evidence.DebitEvidence;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -91,16 +91,16 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
   private List<Delivery> listDeliveries(List<HistoryEntry> deposits, DeliveryFinder.Result result) {
     List<Delivery> deliveries = new ArrayList<>();
     for (HistoryEntry deposit : deposits) {
-      DebitEvidence debit = result.debits().get(deposit.id());
-      if (debit != null) {
-        String reference = References.canonicalize(debit.terms().reference());
+      IncomingTransfer transfer = result.transfers().get(deposit.id());
+      if (transfer != null) {
+        String reference = References.canonicalize(transfer.terms().reference());
         deliveries.add(
             new Delivery(
-                deposit.withTerms(debit.terms()),
+                deposit.withTerms(transfer.terms()),
                 lease.database().canStore(reference) ? reference : null,
                 // The clock of a sealed zone has stopped, so the payer's zone dates the payment.
                 deposit.type() == HistoryEntry.Type.LEDGER_CREDIT
-                    ? debit.inclusion().header().time()
+                    ? transfer.signedAt()
                     : Instant.parse(deposit.time()).toEpochMilli()));
       }
     }

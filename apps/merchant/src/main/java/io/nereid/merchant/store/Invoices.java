@@ -133,14 +133,17 @@ public record Invoices(Sql sql) {
 
   /**
    * Expires and returns up to {@code limit} open invoices whose expiry is before {@code
-   * timeMillis}.
+   * timeMillis}. One that an unresolved deposit may have paid stays open until that is decided.
    */
   public List<StoredInvoice> expireInvoices(long timeMillis, int limit) {
     lockInvoices();
     return sql.query(
         """
         UPDATE invoices SET status = 'EXPIRED' WHERE reference IN (
-          SELECT reference FROM invoices WHERE status = 'OPEN' AND expires_at < ? ORDER BY expires_at LIMIT ?)
+          SELECT reference FROM invoices WHERE status = 'OPEN' AND expires_at < ? AND NOT EXISTS (
+            SELECT 1 FROM unresolved_deposits AS deposit
+            WHERE deposit.amount = invoices.amount AND credited_at <= expires_at AND credit_sequence > prior_credit_sequence)
+          ORDER BY expires_at LIMIT ?)
         RETURNING *
         """,
         Invoices::readInvoice,

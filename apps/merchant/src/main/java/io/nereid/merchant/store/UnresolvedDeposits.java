@@ -22,7 +22,10 @@ public record UnresolvedDeposits(Sql sql) {
               deposit.id().toString(),
               new String(Json.encode(deposit), StandardCharsets.UTF_8),
               MIN_RETRY_MILLIS,
-              now.toEpochMilli() + MIN_RETRY_MILLIS
+              now.toEpochMilli() + MIN_RETRY_MILLIS,
+              deposit.amount(),
+              deposit.sequence(),
+              Instant.parse(deposit.time()).toEpochMilli()
             });
   }
 

@@ -22,9 +22,13 @@ CREATE TABLE unresolved_deposits (
   id TEXT PRIMARY KEY,
   entry TEXT NOT NULL,
   retry_delay BIGINT NOT NULL,
-  retry_at BIGINT NOT NULL
+  retry_at BIGINT NOT NULL,
+  amount BIGINT NOT NULL,
+  credit_sequence BIGINT NOT NULL,
+  credited_at BIGINT NOT NULL
 );
 CREATE INDEX due_deposits ON unresolved_deposits (retry_at);
+CREATE INDEX deposits_by_amount ON unresolved_deposits (amount);
 
 -- See RestoreTokens. A backup of schema 1 gets the same token each time that it is migrated.
 ALTER TABLE leader ADD COLUMN restore_token TEXT NOT NULL DEFAULT 'migrated';

@@ -127,10 +127,12 @@ public final class EvidenceVerifier {
   }
 
   public void verifyCountersignature(SignedTransfer transfer, Countersignature credit) {
+    verifyCountersignature(transfer.id(), transfer.terms().recipient(), credit);
+  }
+
+  public void verifyCountersignature(Hash sourceId, Address recipient, Countersignature credit) {
     verifyInclusion(
-        credit.inclusion(),
-        transfer.terms().recipient(),
-        Leaves.hashCredit(transfer.id(), credit.creditStateHash()));
+        credit.inclusion(), recipient, Leaves.hashCredit(sourceId, credit.creditStateHash()));
   }
 
   public void verifyRefusal(SignedTransfer transfer, RefusalReason reason, Inclusion inclusion) {

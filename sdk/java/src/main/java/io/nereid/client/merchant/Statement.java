@@ -164,7 +164,7 @@ public final class Statement {
         record.source() == CreditRecord.Source.PAYMENT
             ? totals.addCredit(state.amount())
             : totals.addDeposit(state.amount());
-    writeRow(HistoryEntry.fromCredit(record, amounts), state.opening().totals());
+    writeRow(viewer.describeCredit(record), state.opening().totals());
   }
 
   private void writeRow(HistoryEntry entry, Totals signed) {

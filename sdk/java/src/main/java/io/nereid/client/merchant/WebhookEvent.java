@@ -2,6 +2,7 @@ package io.nereid.client.merchant;
 
 import io.nereid.client.Amounts;
 import io.nereid.client.HistoryEntry;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
@@ -29,5 +30,13 @@ public record WebhookEvent(
         amounts.currency().code(),
         entry,
         record.toReceipt());
+  }
+
+  /**
+   * Adds the terms of a delivery. It stays a deposit, since receivers reject a payment without a
+   * receipt.
+   */
+  WebhookEvent withTerms(Transfer terms) {
+    return new WebhookEvent(id, type, address, currency, data.withTerms(terms), receipt);
   }
 }

@@ -6,11 +6,14 @@ import io.nereid.client.rpc.ChainFeed;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.DeliveryReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.IncomingTransfer;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Ranges;
@@ -27,6 +30,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,7 @@ public final class WebhookForwarder {
   private final EventLoop loop;
   private final WebhookSender sender;
   private final ChannelReader reader;
+  private final DeliveryReader deliveries;
   private final Amounts amounts;
   private final int maxInFlightCount;
 
@@ -62,6 +67,7 @@ public final class WebhookForwarder {
   private final Listener listener;
   private int maxRejections = DEFAULT_MAX_REJECTIONS;
   private Predicate<CreditRecord> isLate = unused -> false;
+  private BiPredicate<CreditRecord, Transfer> isDeliveryLate = (credit, terms) -> false;
 
   /**
    * @param http reaches {@code endpoint}
@@ -78,6 +84,7 @@ public final class WebhookForwarder {
     this.loop = network.getLoop();
     this.sender = new WebhookSender(loop, http, endpoint, listener::onRetry);
     this.reader = network.createReader(credentials);
+    this.deliveries = network.createDeliveryReader(credentials);
     this.amounts = new Amounts(network.getGenesis().currency());
     this.listener = listener;
     this.maxInFlightCount = endpoint.computeMaxInFlightCount();
@@ -86,6 +93,12 @@ public final class WebhookForwarder {
   /** Marks the events of the credits that {@code isLate} accepts. It runs on the event loop. */
   public WebhookForwarder markLateCredits(Predicate<CreditRecord> isLate) {
     this.isLate = isLate;
+    return this;
+  }
+
+  /** Like {@link #markLateCredits}, for the payments that the ledger delivers as deposits. */
+  public WebhookForwarder markLateDeliveries(BiPredicate<CreditRecord, Transfer> isLate) {
+    this.isDeliveryLate = isLate;
     return this;
   }
 
@@ -122,9 +135,28 @@ public final class WebhookForwarder {
     return new Run(fromSequence, toSequence, null, null).start();
   }
 
-  private void sendCredit(
-      CreditRecord credit, boolean isDeadLetter, Runnable onAccepted, Consumer<String> onRejected) {
-    WebhookEvent event = WebhookEvent.fromCredit(credit, amounts, isLate.test(credit));
+  private WebhookEvent createEvent(CreditRecord credit) {
+    return WebhookEvent.fromCredit(credit, amounts, isLate.test(credit));
+  }
+
+  /** Like {@link #createEvent}, for a credit that may be a delivery. */
+  private CompletableFuture<WebhookEvent> fetchEvent(CreditRecord credit) {
+    return deliveries
+        .findDelivery(credit, READ_TIMEOUT)
+        .thenApply(
+            found ->
+                found
+                    .map(IncomingTransfer::terms)
+                    .map(
+                        terms ->
+                            WebhookEvent.fromCredit(
+                                    credit, amounts, isDeliveryLate.test(credit, terms))
+                                .withTerms(terms))
+                    .orElseGet(() -> createEvent(credit)));
+  }
+
+  private void sendEvent(
+      WebhookEvent event, boolean isDeadLetter, Runnable onAccepted, Consumer<String> onRejected) {
     Consumer<Optional<String>> callback =
         failure ->
             failure.ifPresentOrElse(
@@ -154,6 +186,7 @@ public final class WebhookForwarder {
 
     private long nextUnsentSequence;
     private boolean polling;
+    private boolean fetchingEvent;
     private boolean savingCursor;
 
     Run(
@@ -180,20 +213,60 @@ public final class WebhookForwarder {
         result.complete(null);
         return;
       }
-      while (!unsent.isEmpty() && inFlightSequences.size() < maxInFlightCount) {
-        CreditRecord credit = unsent.removeFirst();
-        long sequence = nextUnsentSequence++;
-        inFlightSequences.add(sequence);
-        sendCredit(
-            credit,
-            false,
-            () -> advanceCursor(sequence),
-            failure -> saveDeadLetter(sequence, failure));
+      while (!fetchingEvent && !unsent.isEmpty() && inFlightSequences.size() < maxInFlightCount) {
+        CreditRecord credit = unsent.getFirst();
+        if (credit.source() == CreditRecord.Source.DEPOSIT) {
+          forwardDeposit(credit);
+        } else {
+          sendNextEvent(createEvent(credit));
+        }
       }
       if (!polling
           && unsent.size() < ChannelReader.MAX_PAGE_SIZE
           && feed.getNextSequence() <= toSequence) {
         pollCredits();
+      }
+    }
+
+    /** Later credits wait, since an event is sent once and a shop pays an order with the first. */
+    private void forwardDeposit(CreditRecord credit) {
+      fetchingEvent = true;
+      Futures.observe(
+          loop,
+          fetchEvent(credit),
+          event -> {
+            fetchingEvent = false;
+            if (!result.isDone()) {
+              sendNextEvent(event);
+              forwardCredits();
+            }
+          },
+          failure ->
+              retryIfUnavailable(
+                  failure,
+                  () -> {
+                    fetchingEvent = false;
+                    forwardCredits();
+                  }));
+    }
+
+    private void sendNextEvent(WebhookEvent event) {
+      unsent.removeFirst();
+      long sequence = nextUnsentSequence++;
+      inFlightSequences.add(sequence);
+      sendEvent(
+          event,
+          false,
+          () -> advanceCursor(sequence),
+          failure -> saveDeadLetter(sequence, failure));
+    }
+
+    private void retryIfUnavailable(Throwable failure, Runnable retry) {
+      if (Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
+        listener.onRetry(Futures.describeFailure(failure));
+        retry.run();
+      } else {
+        result.completeExceptionally(failure);
       }
     }
 
@@ -203,14 +276,7 @@ public final class WebhookForwarder {
           loop,
           feed.poll(READ_TIMEOUT),
           this::storeCredits,
-          failure -> {
-            if (Futures.hasCode(failure, ErrorCode.UNAVAILABLE)) {
-              listener.onRetry(Futures.describeFailure(failure));
-              finishPoll(List.of());
-            } else {
-              result.completeExceptionally(failure);
-            }
-          });
+          failure -> retryIfUnavailable(failure, () -> finishPoll(List.of())));
     }
 
     /** Store, then send: the merchant can exit with every credit that it has been told of. */
@@ -285,10 +351,11 @@ public final class WebhookForwarder {
       Futures.observe(
           loop,
           new ChainSearch<>(reader, Chain.CREDITS)
-              .readRange(Long.parseLong(name), 1, Deadline.after(loop, READ_TIMEOUT)),
-          credits ->
-              sendCredit(
-                  credits.get(0),
+              .readRange(Long.parseLong(name), 1, Deadline.after(loop, READ_TIMEOUT))
+              .thenCompose(credits -> fetchEvent(credits.get(0))),
+          event ->
+              sendEvent(
+                  event,
                   true,
                   () -> loop.runBlocking(() -> directory.delete(name), next),
                   onFailure),

@@ -7,6 +7,7 @@ import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.IncomingDebits;
+import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.RefundReference;
@@ -229,6 +230,16 @@ public final class ChannelReader {
                     .thenApply(unused -> answer.debits()));
   }
 
+  /** Returns the unverified answer of the ledger, on which this reader must be. */
+  CompletableFuture<IncomingTransfer.Matches> getIncomingTransfers(
+      Map<String, String> query, Duration timeout) {
+    return fetchJson(
+        "/v1/incoming-transfers/" + channel,
+        query,
+        IncomingTransfer.Matches.class,
+        createDeadline(timeout));
+  }
+
   /** Returns a feed of {@code chain} that starts at {@code fromSequence}. */
   public <R> ChainFeed<R> openFeed(Chain<R> chain, long fromSequence) {
     Ranges.requirePositive("from", fromSequence);
@@ -266,7 +277,7 @@ public final class ChannelReader {
     return new StreamCall(
         servers,
         createRequest(
-            "/" + chain + "/stream",
+            getPath("/" + chain + "/stream"),
             Map.of("from", Long.toString(fromSequence)),
             "application/x-ndjson"),
         lines -> consumer.accept(lines.stream().map(chain::decodeRecord).toList()),
@@ -314,7 +325,8 @@ public final class ChannelReader {
                         "unknown".equals(headers.get("nereid-finality"))));
     return sendAuthorized(
             () -> {
-              HttpRequest request = createRequest("/" + chain, query, BatchFormat.CONTENT_TYPE);
+              HttpRequest request =
+                  createRequest(getPath("/" + chain), query, BatchFormat.CONTENT_TYPE);
               return new RetryingCall<>(servers, request, readerFactory)
                   .start(deadline.getRemaining());
             },
@@ -326,10 +338,15 @@ public final class ChannelReader {
 
   private <T> CompletableFuture<T> getJson(
       String suffix, Map<String, String> query, Class<T> type, Deadline deadline) {
+    return fetchJson(getPath(suffix), query, type, deadline);
+  }
+
+  private <T> CompletableFuture<T> fetchJson(
+      String path, Map<String, String> query, Class<T> type, Deadline deadline) {
     return sendAuthorized(
         () ->
             servers.fetch(
-                createRequest(suffix, query, "application/json"),
+                createRequest(path, query, "application/json"),
                 body -> Json.decode(body, type),
                 deadline.getRemaining()),
         deadline,
@@ -355,7 +372,11 @@ public final class ChannelReader {
             });
   }
 
-  private HttpRequest createRequest(String suffix, Map<String, String> query, String accept) {
+  private String getPath(String suffix) {
+    return "/v1/channels/" + channel + suffix;
+  }
+
+  private HttpRequest createRequest(String path, Map<String, String> query, String accept) {
     long now = servers.loop().currentTimeMillis() + clockOffsetMillis;
     if (tokenExpiry - now < TOKEN_LIFETIME_MILLIS / 2) {
       tokenExpiry = now + TOKEN_LIFETIME_MILLIS;
@@ -366,8 +387,7 @@ public final class ChannelReader {
     Map<String, String> headers = new TreeMap<>(Map.of("authorization", token, "accept", accept));
     Map<String, String> parameters = new TreeMap<>(query);
     parameters.putAll(commonQuery);
-    return new HttpRequest(
-        "GET", "/v1/channels/" + channel + suffix, parameters, headers, Bytes.EMPTY);
+    return new HttpRequest("GET", path, parameters, headers, Bytes.EMPTY);
   }
 
   private void verifyTitle(EvidenceVerifier keys, TitleProof proof) {

@@ -165,6 +165,10 @@ public final class NetworkClient {
     return new ChannelReader(servers, verifier, credentials, null, Map.of());
   }
 
+  public DeliveryReader createDeliveryReader(ReadCredentials credentials) {
+    return new DeliveryReader(this, credentials, createReader(credentials, ledgerServer));
+  }
+
   /** Returns a reader of whatever a watchtower holds, even if it cannot confirm that it is all. */
   public ChannelReader createStaleReader(ReadCredentials credentials, ServerGroup watchtowers) {
     return new ChannelReader(

@@ -13,6 +13,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.DebitEvidence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -130,6 +131,12 @@ public final class ContractReader {
   /** Returns whether the books of both zones cover {@code payment}, so that nothing delivers it. */
   public boolean isSettled(Instruction.Payment payment) {
     return contract.deliveries.isInBothBooks(payment.debit());
+  }
+
+  /** Returns whether the ledger may come to deliver the verified {@code debit}. */
+  public boolean isUnsettled(DebitEvidence debit) {
+    return !debit.terms().isWithdrawal()
+        && !contract.deliveries.isInBothBooks(Instruction.Debit.of(debit));
   }
 
   /** Returns the payments of {@code claim} that would take effect now. */

@@ -1,0 +1,141 @@
+package io.nereid.ledger;
+
+import static io.nereid.protocol.core.VerificationException.require;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.IncomingTransfer;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SignatureBatch;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.Countersignature;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
+import io.nereid.runtime.http.Router;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@code GET /v1/incoming-transfers/{address}}, with which a payee learns the payer and the
+ * reference of a delivery. The ledger knows no revocations, so a delegate must also show the zone's
+ * signature of the credit, which no zone gives to a revoked one. Owned by the event loop.
+ */
+final class IncomingTransfersRoute implements Router.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(IncomingTransfersRoute.class);
+  private static final int MAX_OPEN_READS = 32;
+  private static final int RETRY_MILLIS = 100;
+
+  /** The zone's signature of the credit of the transfer {@code id}. */
+  private record CreditProof(Hash id, Countersignature signature) {}
+
+  private final EventLoop loop;
+  private final TransferStore store;
+  private final Supplier<LedgerHead> headSource;
+  private int openReadCount;
+
+  IncomingTransfersRoute(EventLoop loop, TransferStore store, Supplier<LedgerHead> headSource) {
+    this.loop = loop;
+    this.store = store;
+    this.headSource = headSource;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange, List<String> path) {
+    if (openReadCount >= MAX_OPEN_READS) {
+      throw new ApiException(
+          ApiError.ofRetryable(
+              ErrorCode.OVERLOADED, "too many reads are in progress", RETRY_MILLIS));
+    }
+    Address payee = Address.parse(path.getFirst());
+    LedgerHead head = headSource.get();
+    ReadAuthorization token =
+        ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
+    token.requireScope(head.signedHeader().header().networkId(), payee, loop.currentTimeMillis());
+    Map<String, String> query = exchange.getRequest().query();
+    List<Long> positions = findPositions(payee, query);
+    CreditProof proof = token.delegation() == null ? null : parseProof(query);
+
+    openReadCount++;
+    CompletableFuture<Runnable> response = new CompletableFuture<>();
+    loop.runBlocking(
+        () -> response.complete(prepareResponse(exchange, head, token, proof, positions)),
+        () -> {
+          openReadCount--;
+          response.join().run();
+        });
+  }
+
+  private List<Long> findPositions(Address payee, Map<String, String> query) {
+    String id = query.get("id");
+    String reference = query.get("reference");
+    if (id != null && reference == null) {
+      return store.findById(Hash.parse(id));
+    } else if (id == null && reference != null) {
+      return store.findByReference(payee, reference);
+    }
+    throw new MalformedException("the query needs exactly one of id and reference");
+  }
+
+  private static CreditProof parseProof(Map<String, String> query) {
+    String id = query.get("id");
+    String credit = query.get("credit");
+    if (id == null || credit == null) {
+      throw new ApiException(
+          ErrorCode.UNAUTHORIZED, "the token has a delegation, so the query needs id and credit");
+    }
+    return new CreditProof(
+        Hash.parse(id), Codec.of(Countersignature.class).decode(Bytes.parse(credit).array()));
+  }
+
+  /** Blocks, and returns the step that remains for the event loop. */
+  private Runnable prepareResponse(
+      HttpExchange exchange,
+      LedgerHead head,
+      ReadAuthorization token,
+      @Nullable CreditProof proof,
+      List<Long> positions) {
+    Address payee = token.request().channel();
+    try {
+      require(
+          SignatureBatch.verifyGroups(List.of(token), ReadAuthorization::addTo)[0],
+          "the token is not signed by the channel's owner or delegate");
+      if (proof != null && !positions.isEmpty()) {
+        new EvidenceVerifier(head.toRegistry().acceptRetiredKeys())
+            .verifyCountersignature(proof.id, payee, proof.signature);
+      }
+      List<IncomingTransfer> transfers =
+          positions.stream()
+              .map(store::readTransfer)
+              .filter(transfer -> transfer.terms().recipient().equals(payee))
+              .toList();
+      return () -> Responses.sendJson(exchange, new IncomingTransfer.Matches(transfers));
+    } catch (VerificationException e) {
+      return () ->
+          Responses.sendError(exchange, ApiError.of(ErrorCode.UNAUTHORIZED, "" + e.getMessage()));
+    } catch (UncheckedIOException | MalformedException e) {
+      LOG.error("A transfer at one of {} is unreadable: {}", positions, e.getMessage());
+      return () ->
+          Responses.sendError(
+              exchange,
+              ApiError.ofRetryable(
+                  ErrorCode.UNAVAILABLE,
+                  "the transfer is unreadable on the ledger's disk",
+                  RETRY_MILLIS));
+    }
+  }
+}

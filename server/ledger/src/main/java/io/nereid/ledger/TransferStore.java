@@ -1,0 +1,119 @@
+package io.nereid.ledger;
+
+import io.nereid.ledger.table.RowTable;
+import io.nereid.ledger.table.TableSet;
+import io.nereid.protocol.api.CanonicalReferences;
+import io.nereid.protocol.api.IncomingTransfer;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.disk.RecordLog;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The terms of the transfers that the ledger may deliver, for their payees. Instructions omit the
+ * reference, and the contract never reads this store. Owned by the event loop.
+ */
+final class TransferStore {
+  /** Bounds an answer. Any payer can add a transfer with a reference. */
+  private static final int MAX_MATCHES = 100;
+
+  private static final Codec<IncomingTransfer> CODEC =
+      Codec.of(IncomingTransfer.class).withVersion(1);
+
+  private final RecordLog log;
+  private final RowTable positionsById;
+
+  /** The key is the hash of a recipient and a reference, and then the index of the match. */
+  private final RowTable positionsByReference;
+
+  /** The tasks that wait for {@link #syncAndRun}, or null if none is in progress. */
+  private @Nullable List<Runnable> deferredWriters;
+
+  /** Blocks while it reads {@code directory}. */
+  TransferStore(EventLoop loop, Disk directory, FileIdentity identity) {
+    TableSet tables = new TableSet(TableSet.Snapshot.EMPTY);
+    this.positionsById = tables.openRowTable(2, 1);
+    this.positionsByReference = tables.openRowTable(3, 1);
+    this.log = RecordLog.open(loop, directory, identity);
+    log.replay(0, (position, record) -> indexTransfer(CODEC.decode(record), position));
+  }
+
+  /** Runs {@code writer}, which may call {@link #addTransfer}, unless or after a sync blocks it. */
+  void runWriter(Runnable writer) {
+    if (deferredWriters == null) {
+      writer.run();
+    } else {
+      deferredWriters.add(writer);
+    }
+  }
+
+  /** Runs {@code task} at a moment when every added transfer is durable. One call at a time. */
+  void syncAndRun(Runnable task) {
+    if (log.isDurable()) {
+      task.run();
+      return;
+    }
+    List<Runnable> writers = new ArrayList<>();
+    deferredWriters = writers;
+    log.flush(
+        () -> {
+          deferredWriters = null;
+          task.run();
+          writers.forEach(Runnable::run);
+        });
+  }
+
+  void addTransfer(Hash id, IncomingTransfer transfer) {
+    if (findById(id).isEmpty()) {
+      indexTransfer(transfer, log.append(CODEC.encode(transfer)));
+    }
+  }
+
+  /** Returns the position of the transfer {@code id}, or none. */
+  List<Long> findById(Hash id) {
+    int row = positionsById.findRow(id.word0(), id.word1());
+    return row < 0 ? List.of() : List.of(positionsById.getValue(row, 0));
+  }
+
+  /** Returns the positions of the first transfers with the canonical form of {@code reference}. */
+  List<Long> findByReference(Address recipient, String reference) {
+    return listMatches(hashReference(recipient, reference));
+  }
+
+  /** Blocks. Any thread may call it. */
+  IncomingTransfer readTransfer(long position) {
+    return CODEC.decode(log.read(position));
+  }
+
+  private List<Long> listMatches(Hash key) {
+    List<Long> positions = new ArrayList<>();
+    for (int row;
+        (row = positionsByReference.findRow(key.word0(), key.word1(), positions.size())) >= 0; ) {
+      positions.add(positionsByReference.getValue(row, 0));
+    }
+    return positions;
+  }
+
+  private void indexTransfer(IncomingTransfer transfer, long position) {
+    Hash id = transfer.computeId();
+    positionsById.putRow(id.word0(), id.word1(), position);
+    Hash key = hashReference(transfer.terms().recipient(), transfer.terms().reference());
+    int matchCount = listMatches(key).size();
+    if (matchCount < MAX_MATCHES) {
+      positionsByReference.putRow(key.word0(), key.word1(), matchCount, position);
+    }
+  }
+
+  private static Hash hashReference(Address recipient, String reference) {
+    String text = recipient + " " + CanonicalReferences.canonicalize(reference);
+    return Domain.hashEncoded(text.getBytes(StandardCharsets.UTF_8));
+  }
+}
