@@ -9,9 +9,13 @@
 **Fix.** `RestoreGuard` keeps each key's day and amount in the wallet, and raises the database's to them. The shop's repeats of the lost requests would then count twice, so on
 that day the server looks each payment up in the chain, and does not charge one that is paid. Keeping every idempotency key in the wallet was rejected: it grows with the requests.
 
-**Test.** `MerchantFaultsIT.restoreDoesNotResetADailyLimit` and `repeatOfAPaidRequestAfterARestoreCountsOnce`.
+That left a restore of every wallet too, since the chain has the payments but no keys. `KeySpending` now also records each key's amount in the zone. A marker is one bit that cannot be cleared, so an amount gets one
+for each of its binary prefixes, and a server's start reads the highest amount bit by bit. Charging every key for the chain's unknown payments was rejected: it would count the owner's own payments.
+
+**Test.** `MerchantFaultsIT.restoreDoesNotResetADailyLimit`, `repeatOfAPaidRequestAfterARestoreCountsOnce`, `restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit` and `restoreOfTheDatabaseAndTheWalletKeepsTheExactSpending`.
 
 **Cost.** One more query for each refund or payout, and one more file, which is written at most twice a second. A repeat of a lost request that was not paid counts again, as a retry does.
+Each server writes an amount when it has grown by 1% of the limit, after a minute, and at its stop: at most about 1,540 times a day for a key, with one revocation for each changed set bit.
 
-**Open.** If every wallet is restored too, nothing records which key made the lost requests: the chain has the payments, but no keys. The limit then counts only the backup's requests.
-`MerchantFaultsIT.restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit` is expected to fail.
+**Open.** Recording is asynchronous, so that the API works without the zone. If the wallets are restored too, the limit omits the requests that were not recorded at a crash, and all lost ones
+while the zone does not answer after the start. `MerchantFaultsIT.dailyLimitHoldsAfterARestoreWithoutTheZone` is expected to fail.

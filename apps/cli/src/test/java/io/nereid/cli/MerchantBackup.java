@@ -2,10 +2,13 @@ package io.nereid.cli;
 
 import io.nereid.merchant.store.Database;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** A copy of a merchant's tables. It is taken and restored in one transaction each. */
-record MerchantBackup(Database database, boolean isPostgres) {
+record MerchantBackup(Database database, boolean isPostgres, String tablePrefix) {
+  private static final AtomicInteger BACKUP_COUNT = new AtomicInteger();
+
   /** In the order in which a leader locks them. */
   private static final List<String> TABLES =
       List.of(
@@ -19,9 +22,11 @@ record MerchantBackup(Database database, boolean isPostgres) {
           "api_keys");
 
   static MerchantBackup create(Database database, boolean isPostgres) {
-    MerchantBackup backup = new MerchantBackup(database, isPostgres);
+    MerchantBackup backup =
+        new MerchantBackup(database, isPostgres, "old" + BACKUP_COUNT.incrementAndGet() + "_");
     backup.runOnTables(
-        table -> List.of("CREATE TABLE old_" + table + " AS SELECT * FROM " + table));
+        table ->
+            List.of("CREATE TABLE " + backup.tablePrefix + table + " AS SELECT * FROM " + table));
     return backup;
   }
 
@@ -29,7 +34,8 @@ record MerchantBackup(Database database, boolean isPostgres) {
     runOnTables(
         table ->
             List.of(
-                "DELETE FROM " + table, "INSERT INTO " + table + " SELECT * FROM old_" + table));
+                "DELETE FROM " + table,
+                "INSERT INTO " + table + " SELECT * FROM " + tablePrefix + table));
   }
 
   private void runOnTables(Function<String, List<String>> toStatements) {

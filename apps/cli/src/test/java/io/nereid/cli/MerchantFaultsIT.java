@@ -349,13 +349,129 @@ class MerchantFaultsIT {
     assertLimitSurvivesRestore(shop.wallet);
   }
 
-  @ExpectedToFail(
-      value = "journal/bug-restore-resets-daily-limit.md",
-      withExceptions = AssertionError.class)
   @Test
   void restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit() throws IOException {
     createShop(false);
     assertLimitSurvivesRestore(shop.copyWallet("new"));
+  }
+
+  @Test
+  void restoreOfTheDatabaseAndTheWalletKeepsTheExactSpending() throws IOException {
+    createShop(false);
+    String key = shop.createKey("limited", 1_000_000L, ApiKey.Scope.PAYOUT);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    for (long amount : List.of(262_143L, 2L, 300_001L)) {
+      MerchantServer server = shop.startServer(shop.wallet, shop.database);
+      shop.call(key, "POST", "/v1/payouts", "p" + amount, createPayout("p" + amount, amount));
+      server.close();
+    }
+
+    backup.restore();
+    shop.startServer(shop.copyWallet("new"), shop.database);
+
+    long spentAmount =
+        waitUntil(
+            () ->
+                shop.database.call(sql -> sql.queryLong("SELECT MAX(spent_amount) FROM api_keys")),
+            amount -> amount > 0);
+    assertThat(spentAmount).isEqualTo(562_146);
+  }
+
+  @Test
+  void restoreWithALaterWalletPaysNoFailedAutomaticRefund() throws IOException {
+    createShop(false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.createInvoice("underpaid", 100);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    server.close();
+    Lease.tryAcquire(shop.database, Lease.readState(shop.database)).orElseThrow().release();
+    new RestoreGuard(shop.database, shop.wallet.path()).checkDatabase();
+    Path walletBackup = directory.resolve("wallet-backup");
+    Directories.copyTree(shop.wallet.path(), walletBackup);
+    shop.pay(alice, 10, "underpaid");
+    try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
+      owner.pay(alice.getAddress(), 10, "rent");
+    }
+    server = shop.startServer(shop.wallet, shop.database, MerchantConfig.AutoRefund.WRONG_AMOUNT);
+    shop.waitForWebhooks("refund_failed", 1);
+    server.close();
+    shop.pay(alice, 100, "funds");
+
+    backup.restore();
+    shop.startServer(
+        new WalletDirectory(walletBackup), shop.database, MerchantConfig.AutoRefund.WRONG_AMOUNT);
+
+    assertThat(waitUntil(() -> listEventsAfter("0"), found -> found.size() >= 3))
+        .map(event -> joinFields(event, "/type", "/refund/reason"))
+        .contains("refund_failed database_restored");
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void secondRestoreFromANewerBackupPaysNoFailedPayment() throws IOException {
+    createShop(false);
+    queuePayout();
+    postponePayout(Long.MAX_VALUE - 1);
+    MerchantBackup older = MerchantBackup.create(shop.database, false);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    for (int count = 1; count <= 5; count++) {
+      shop.post("/v1/payouts", "unfunded-" + count, createPayout("unfunded-" + count));
+      shop.waitForWebhooks("payout_completed", count);
+    }
+    server.close();
+    MerchantBackup newer = MerchantBackup.create(shop.database, false);
+    shop.pay(alice, 100, "funds");
+
+    for (MerchantBackup backup : List.of(older, newer)) {
+      backup.restore();
+      postponePayout(0);
+      try (MerchantServer _ =
+          shop.startServer(shop.copyWallet(backup == older ? "first" : "second"), shop.database)) {
+        waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+        assertThat(joinFields(shop.get("/v1/payouts/p/rows"), "/rows/0/status", "/rows/0/reason"))
+            .isEqualTo("failed database_restored");
+      }
+    }
+  }
+
+  /** A crash can follow the payment at once, and a backup has the refund as failed. */
+  @Test
+  void retryIsNotPaidBeforeTheZoneHasRecordedIt() throws IOException {
+    createShop(false);
+    shop.pay(alice, 10, "order");
+    try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
+      owner.pay(alice.getAddress(), 10, "rent");
+    }
+    shop.startServer(shop.wallet, shop.database);
+    shop.post("/v1/refunds", "retried", Map.of("payment_sequence", 1, "amount", 5));
+    shop.waitForWebhooks("refund_failed", 1);
+    shop.pay(alice, 100, "funds");
+    shop.database.call(
+        sql ->
+            sql.update(
+                "CREATE TRIGGER fault BEFORE UPDATE OF restore_token ON leader BEGIN SELECT RAISE(ABORT, 'fault'); END"));
+    long epoch = Lease.readState(shop.database).epoch();
+
+    shop.post("/v1/refunds/retried/retry?wait_millis=0", null, Map.of());
+
+    waitUntil(() -> Lease.readState(shop.database).epoch(), current -> current > epoch);
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(100);
+    shop.database.call(sql -> sql.update("DROP TRIGGER fault"));
+    shop.waitForWebhooks("refund_final", 1);
+  }
+
+  @ExpectedToFail(
+      value = "journal/bug-restore-resets-daily-limit.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void dailyLimitHoldsAfterARestoreWithoutTheZone() throws IOException {
+    createShop(false);
+    assertLimitSurvivesRestore(createIsolatedWallet());
+  }
+
+  private void postponePayout(long dueAt) {
+    shop.database.call(
+        sql -> sql.update("UPDATE outgoing_payments SET due_at = ? WHERE request_id = 'p'", dueAt));
   }
 
   private void assertLimitSurvivesRestore(WalletDirectory laterWallet) throws IOException {
@@ -792,7 +908,11 @@ class MerchantFaultsIT {
   }
 
   private Map<String, ?> createPayout(String reference) {
-    return Map.of("rows", List.of(new Payment(alice.getAddress(), 1, reference)));
+    return createPayout(reference, 1);
+  }
+
+  private Map<String, ?> createPayout(String reference, long amount) {
+    return Map.of("rows", List.of(new Payment(alice.getAddress(), amount, reference)));
   }
 
   /** Returns all events, once the credit {@code sequence} has one. */

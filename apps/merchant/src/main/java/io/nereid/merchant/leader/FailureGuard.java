@@ -42,7 +42,7 @@ final class FailureGuard {
 
   /** Discards the snapshot if no restore preceded the start. A standby must check that too. */
   static void checkStartupQueue(StartupQueue startupQueue, ZoneMarkers markers) {
-    String token = startupQueue.findToken();
+    Long token = startupQueue.findToken();
     if (token != null && !markers.hasMarker(PREFIX + token)) {
       startupQueue.discardSnapshot();
     }
@@ -56,9 +56,7 @@ final class FailureGuard {
   /** Returns {@code outcomes}. Failures are deferred while the zone cannot record them. */
   List<OutgoingPayment> protectFailures(List<OutgoingPayment> outcomes) {
     List<OutgoingPayment> failures = outcomes.stream().filter(FailureGuard::isUnpaid).toList();
-    return (failures.isEmpty() && outcomes.stream().noneMatch(FailureGuard::mayBePaidRetry))
-            || zone.isSealed()
-            || recordFailures(failures)
+    return failures.isEmpty() || zone.isSealed() || recordFailures(failures)
         ? outcomes
         : outcomes.stream()
             .map(
@@ -69,26 +67,46 @@ final class FailureGuard {
             .toList();
   }
 
+  /**
+   * Returns true if the retries among {@code attempts} may be paid. A backup may have one as
+   * failed, so a restore must be noticed once its money can have left.
+   */
+  boolean protectRetries(List<OutgoingPayments.Attempt> attempts) {
+    List<OutgoingPayment> retries =
+        attempts.stream()
+            .filter(OutgoingPayments.Attempt::isUnmarkedRetry)
+            .map(OutgoingPayments.Attempt::payment)
+            .toList();
+    if (retries.isEmpty() || zone.isSealed()) {
+      return true;
+    }
+    if (!recordFailures(List.of())) {
+      return false;
+    }
+    lease.runFenced(sql -> new OutgoingPayments(sql).saveMarkedRetries(retries));
+    return true;
+  }
+
   private synchronized boolean runCheck() {
     if (isChecked) {
       return true;
     }
     try {
       revocations.importRevocations();
-      String token = lease.database().call(sql -> new RestoreTokens(sql).readCurrentToken());
-      boolean isRestored = markers.hasMarker(PREFIX + token);
-      if (isRestored) {
-        markRetiredToken();
-      }
+      long token = lease.database().call(sql -> new RestoreTokens(sql).readCurrentToken());
+      long unmarkedToken = findUnmarkedToken(token);
+      boolean isRestored = unmarkedToken > token;
       long creditSequence = isRestored ? readCreditSequence() : 0;
       Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
       lease.runFenced(
           sql -> {
-            if (new RestoreTokens(sql).applyCheck(isRestored, creditSequence, startupQueue)) {
+            if (isRestored) {
               LOG.warn(
                   "The database was restored; the unpaid ones of its queued payments will fail");
+              new RestoreTokens(sql).repairDatabase(unmarkedToken, creditSequence, startupQueue);
               new OutgoingPayments(sql).recoverAttempts(maxLostExpiry);
             }
+            new RestoreTokens(sql).finishCheck();
           });
       startupQueue.discardSnapshot();
       isChecked = true;
@@ -110,8 +128,7 @@ final class FailureGuard {
       markRetiredToken();
       return true;
     } catch (ApiException | ZoneSealedException e) {
-      LOG.warn(
-          "The failure of {} payments waits for the zone: {}", failures.size(), e.getMessage());
+      LOG.warn("A payment's failure or retry waits for the zone: {}", e.getMessage());
       return false;
     }
   }
@@ -126,17 +143,27 @@ final class FailureGuard {
 
   private void markRetiredToken() {
     if (!isRetiredTokenMarked) {
-      markers.setMarker(
-          PREFIX + lease.database().call(sql -> new RestoreTokens(sql).readRetiredToken()));
+      long token = lease.database().call(sql -> new RestoreTokens(sql).readRetiredToken());
+      if (token >= 0) {
+        markers.setMarker(PREFIX + token);
+      }
       isRetiredTokenMarked = true;
     }
   }
 
-  /** A backup may have it as failed, so a restore must be noticed after it too. */
-  private static boolean mayBePaidRetry(OutgoingPayment payment) {
-    return payment.kind() == OutgoingPayment.Kind.REFUND
-        && payment.status() == OutgoingPayment.Status.FINAL
-        && payment.attemptCount() > 1;
+  /** Returns the lowest token from {@code first} that has no marker. */
+  private long findUnmarkedToken(long first) {
+    long marked = first - 1;
+    long step = 1;
+    for (; markers.hasMarker(PREFIX + (marked + step)); step *= 2) {
+      marked += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (markers.hasMarker(PREFIX + (marked + step))) {
+        marked += step;
+      }
+    }
+    return marked + 1;
   }
 
   /** A reclaimed payment has failed too, but the chain already keeps it from being paid again. */

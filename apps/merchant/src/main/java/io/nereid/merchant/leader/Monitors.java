@@ -29,6 +29,7 @@ public final class Monitors implements AutoCloseable {
   private final ZoneMonitor zone;
   private final HealthMonitor health;
   private final RestoreGuard guard;
+  private final KeySpending spending;
   private boolean hasSavedEarlierCredits;
   private boolean hasCheckedStartupQueue;
 
@@ -68,6 +69,9 @@ public final class Monitors implements AutoCloseable {
     runStep("revocation-monitor", mergeRevocations, new AtomicBoolean());
     startMonitor("revocation-monitor", mergeRevocations);
     this.guard = guard;
+    this.spending = new KeySpending(database, markers);
+    runStep("spending-monitor", () -> mergeSpending(false), new AtomicBoolean());
+    startMonitor("spending-monitor", () -> mergeSpending(false));
   }
 
   public ZoneMonitor getZone() {
@@ -99,6 +103,13 @@ public final class Monitors implements AutoCloseable {
     }
   }
 
+  private void mergeSpending(boolean includesSmallChanges) {
+    if (!zone.isSealed()) {
+      spending.importSpending();
+      spending.exportSpending(includesSmallChanges);
+    }
+  }
+
   /** A feed starts at the database's cursor, so this wallet may lack the credits before it. */
   private void saveEarlierCredits() {
     long last = zone.getCreditSequence();
@@ -114,8 +125,9 @@ public final class Monitors implements AutoCloseable {
 
   @Override
   public void close() {
+    // Both steps save the requests since the last sample.
+    runStep("spending-monitor", () -> mergeSpending(true), new AtomicBoolean());
     workers.close();
-    // Saves the requests since the last sample.
     runStep("restore-monitor", guard::mergeSpending, new AtomicBoolean());
   }
 }

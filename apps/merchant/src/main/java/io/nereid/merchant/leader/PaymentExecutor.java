@@ -189,7 +189,7 @@ final class PaymentExecutor {
         : deferPayment(payment, reason);
   }
 
-  private static OutgoingPayment deferPayment(OutgoingPayment payment, String reason) {
+  static OutgoingPayment deferPayment(OutgoingPayment payment, String reason) {
     return payment.withOutcome(payment.status(), reason, payment.transferId());
   }
 }

@@ -89,8 +89,13 @@ final class PaymentScheduler {
             });
     eventSignal.notifyWaiter();
     inFlightCount += attempts.size();
+    boolean mayPayRetries = failures.protectRetries(attempts);
     for (OutgoingPayments.Attempt attempt : attempts) {
-      CompletableFuture<OutgoingPayment> outcome = executor.runAttempt(attempt);
+      CompletableFuture<OutgoingPayment> outcome =
+          mayPayRetries || !attempt.isUnmarkedRetry()
+              ? executor.runAttempt(attempt)
+              : CompletableFuture.completedFuture(
+                  PaymentExecutor.deferPayment(attempt.payment(), "zone_unavailable"));
       var _ =
           outcome.whenComplete(
               (_, _) -> {

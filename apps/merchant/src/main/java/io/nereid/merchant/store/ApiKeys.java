@@ -24,12 +24,15 @@ public record ApiKeys(Sql sql) {
   /**
    * What a key has requested on its latest UTC day. It only rises, unless the database is restored.
    */
-  record Spending(String secretHash, long day, long amount) {
+  public record Spending(String secretHash, long day, long amount) {
     boolean includes(Spending other) {
       return secretHash.equals(other.secretHash)
           && (day > other.day || (day == other.day && amount >= other.amount));
     }
   }
+
+  /** A key that has a daily limit and is not revoked. */
+  public record LimitedKey(long dailyLimit, Spending spending) {}
 
   /** Returns the new key's secret, which is not stored. */
   public String createKey(String name, Collection<ApiKey.Scope> scopes, @Nullable Long dailyLimit) {
@@ -72,7 +75,7 @@ public record ApiKeys(Sql sql) {
   }
 
   /** Raises each key's spending to that in {@code saved}, and returns the spending of all keys. */
-  List<Spending> mergeSpending(List<Spending> saved) {
+  public List<Spending> mergeSpending(List<Spending> saved) {
     List<Spending> current = listSpending();
     for (Spending spending : saved) {
       if (current.stream().noneMatch(other -> other.includes(spending))) {
@@ -90,10 +93,20 @@ public record ApiKeys(Sql sql) {
     return current;
   }
 
+  public List<LimitedKey> listLimitedKeys() {
+    return sql.query(
+        "SELECT secret_hash, spent_day, spent_amount, daily_limit FROM api_keys WHERE daily_limit IS NOT NULL AND NOT revoked",
+        row -> new LimitedKey(row.getLong(4), readSpending(row)));
+  }
+
+  private static Spending readSpending(ResultSet row) throws SQLException {
+    return new Spending(row.getString(1), row.getLong(2), row.getLong(3));
+  }
+
   private List<Spending> listSpending() {
     return sql.query(
         "SELECT secret_hash, spent_day, spent_amount FROM api_keys WHERE spent_amount > 0 ORDER BY secret_hash",
-        row -> new Spending(row.getString(1), row.getLong(2), row.getLong(3)));
+        ApiKeys::readSpending);
   }
 
   /**
@@ -149,7 +162,7 @@ public record ApiKeys(Sql sql) {
     return Domain.hashEncoded(secret.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
-  private static long toEpochDay(Instant time) {
+  public static long toEpochDay(Instant time) {
     return LocalDate.ofInstant(time, ZoneOffset.UTC).toEpochDay();
   }
 

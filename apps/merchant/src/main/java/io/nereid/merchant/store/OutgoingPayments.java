@@ -20,12 +20,14 @@ public record OutgoingPayments(Sql sql) {
    * @param maxExpiry the zone time after which no transfer of this attempt may be valid
    * @param uncertainUntil the zone time until which a transfer of an earlier leader may pay it
    * @param cancelReason why it must not be paid any more, or null
+   * @param isUnmarkedRetry whether a restore to its earlier failure would go unnoticed
    */
   public record Attempt(
       OutgoingPayment payment,
       long maxExpiry,
       long uncertainUntil,
-      @Nullable String cancelReason) {}
+      @Nullable String cancelReason,
+      boolean isUnmarkedRetry) {}
 
   /** Identifies a refund, or all rows of a payout. */
   record RequestKey(String id, String kind) {}
@@ -71,7 +73,7 @@ public record OutgoingPayments(Sql sql) {
   public boolean requeueRefund(String id, String apiKey) {
     return sql.update(
             """
-        UPDATE outgoing_payments SET status = 'QUEUED', reason = NULL, cancel_reason = NULL, api_key = ?, due_at = 0
+        UPDATE outgoing_payments SET status = 'QUEUED', reason = NULL, cancel_reason = NULL, api_key = ?, due_at = 0, is_unmarked_retry = TRUE
         WHERE request_id = ? AND kind = 'REFUND' AND status = 'FAILED'
         """,
             apiKey,
@@ -113,7 +115,8 @@ public record OutgoingPayments(Sql sql) {
                 readPayment(row),
                 maxExpiry,
                 row.getLong("uncertain_until"),
-                row.getBoolean("revoked") ? "api_key_revoked" : row.getString("cancel_reason")),
+                row.getBoolean("revoked") ? "api_key_revoked" : row.getString("cancel_reason"),
+                row.getBoolean("is_unmarked_retry")),
         IN_FLIGHT,
         maxExpiry,
         kind.name(),
@@ -189,6 +192,10 @@ public record OutgoingPayments(Sql sql) {
         OutgoingPayments::readPayment,
         afterId,
         limit);
+  }
+
+  public void saveMarkedRetries(List<OutgoingPayment> refunds) {
+    updateRefunds("is_unmarked_retry = FALSE", "is_unmarked_retry", refunds);
   }
 
   public void finishRechecks(List<OutgoingPayment> refunds) {

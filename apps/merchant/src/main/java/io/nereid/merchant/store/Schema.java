@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** Creates or upgrades the tables, and ties the database to one channel. */
@@ -44,8 +44,10 @@ public final class Schema {
             Pattern.compile(";\n").splitAsStream(readScript(version)).forEach(sql::update);
           }
           if (stored.version == 0) {
-            // Another database of this channel may have retired the default token.
-            sql.update("UPDATE leader SET restore_token = ?", UUID.randomUUID().toString());
+            // Another database of this channel may have retired the tokens from the default one.
+            sql.update(
+                "UPDATE leader SET restore_token = ?",
+                new SecureRandom().nextLong(Long.MAX_VALUE / 2));
           }
           return sql.update("UPDATE merchant_schema SET version = ?", VERSION);
         });

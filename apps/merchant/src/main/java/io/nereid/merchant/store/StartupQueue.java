@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * where no backup can hold it. Thread-safe.
  */
 public final class StartupQueue {
-  private record Snapshot(String token, List<OutgoingPayments.RequestKey> requests) {}
+  private record Snapshot(long token, List<OutgoingPayments.RequestKey> requests) {}
 
   private volatile @Nullable Snapshot snapshot;
 
@@ -24,15 +24,15 @@ public final class StartupQueue {
   }
 
   /** Returns the database's token at the start, or null after {@link #discardSnapshot}. */
-  public @Nullable String findToken() {
+  public @Nullable Long findToken() {
     Snapshot current = snapshot;
     return current == null ? null : current.token;
   }
 
   /** Returns null unless the database has had {@code token} since the start. */
-  @Nullable List<OutgoingPayments.RequestKey> findRequests(String token) {
+  @Nullable List<OutgoingPayments.RequestKey> findRequests(long token) {
     Snapshot current = snapshot;
-    return current != null && current.token.equals(token) ? current.requests : null;
+    return current != null && current.token == token ? current.requests : null;
   }
 
   /** Call it once payments may run: the backup of a later restore can hold any request. */

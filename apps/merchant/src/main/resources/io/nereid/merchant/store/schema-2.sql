@@ -31,8 +31,7 @@ CREATE INDEX due_deposits ON unresolved_deposits (retry_at);
 CREATE INDEX deposits_by_amount ON unresolved_deposits (amount);
 
 -- See RestoreTokens. A backup of schema 1 gets the same token each time that it is migrated.
-ALTER TABLE leader ADD COLUMN restore_token TEXT NOT NULL DEFAULT 'migrated';
-ALTER TABLE leader ADD COLUMN retired_token TEXT NOT NULL DEFAULT 'none';
+ALTER TABLE leader ADD COLUMN restore_token BIGINT NOT NULL DEFAULT 0;
 -- A wallet has shown a restore since the last check of restore_token.
 ALTER TABLE leader ADD COLUMN is_restore_repaired BOOLEAN NOT NULL DEFAULT FALSE;
 
@@ -42,6 +41,9 @@ ALTER TABLE api_keys ADD COLUMN restored_day BIGINT NOT NULL DEFAULT 0;
 -- The refund has failed in a restored backup, and a lost retry may have paid it.
 ALTER TABLE outgoing_payments ADD COLUMN needs_recheck BOOLEAN NOT NULL DEFAULT FALSE;
 CREATE INDEX rechecked_refunds ON outgoing_payments (request_id) WHERE needs_recheck;
+-- A backup may have this refund as failed, and restore_token has not been retired since.
+ALTER TABLE outgoing_payments ADD COLUMN is_unmarked_retry BOOLEAN NOT NULL DEFAULT FALSE;
+UPDATE outgoing_payments SET is_unmarked_retry = TRUE WHERE kind = 'REFUND' AND due_at IS NOT NULL AND attempt_count > 0;
 
 -- The creation time of an invoice whose prior_credit_sequence the zone could not confirm, or 0.
 ALTER TABLE invoices ADD COLUMN not_before BIGINT NOT NULL DEFAULT 0;
