@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A payer's zone is sealed while its watchtowers are down, and the ledger delivers a payment. */
@@ -79,6 +81,7 @@ class MerchantLostPayerZoneIT {
     cluster.kill(NodeId.LEDGER);
     expireInvoiceOfSecondServer(directory);
     cluster.start(NodeId.LEDGER);
+    listPayerWatchtowers().forEach(cluster::start);
     neighbour.deposit(cluster.getTreasuryKey(), 1, "the ledger is back");
   }
 
@@ -224,14 +227,50 @@ class MerchantLostPayerZoneIT {
   }
 
   @Test
-  void laterPaymentInTheSameBacklogDoesNotTakeTheInvoice() {
+  void deliveryDoesNotPayAnInvoiceThatWasCreatedAfterIt() {
+    Database database =
+        createDatabase(
+            shop.wallet.path().resolveSibling("later.db"), Instant.now().plus(Duration.ofDays(1)));
+    long notBefore =
+        Instant.parse(eventWithoutWatchtowers.at("/payment/time").asString()).toEpochMilli() + 1;
+    database.call(sql -> sql.update("UPDATE invoices SET not_before = ?", notBefore));
+
+    try (MerchantServer _ = startServer("later", database)) {
+      assertThat(
+              waitUntil(
+                  () ->
+                      readEventSummaries(database).stream()
+                          .filter(
+                              event -> event.endsWith(deliveredId) && !event.startsWith("deposit"))
+                          .toList(),
+                  events -> !events.isEmpty()))
+          .containsExactly("payment_unmatched " + deliveredId);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterPaymentInTheSameBacklogDoesNotTakeTheInvoice(boolean hasOutage) {
     JsonNode delivery = shop.waitForWebhooks("invoice_paid", 1).getFirst();
     shop.pay(neighbour, 200, "in flight");
     Database database =
         createDatabase(
-            shop.wallet.path().resolveSibling("replay.db"), Instant.now().plus(Duration.ofDays(1)));
+            shop.wallet.path().resolveSibling("replay-" + hasOutage + ".db"),
+            Instant.now().plus(Duration.ofDays(1)));
 
-    try (MerchantServer _ = startServer("replay", database)) {
+    List<NodeId> silentNodes =
+        hasOutage
+            ? Stream.concat(Stream.of(NodeId.LEDGER), listPayerWatchtowers().stream()).toList()
+            : List.of();
+    silentNodes.forEach(cluster::pause);
+    try (MerchantServer _ = startServer("replay-" + hasOutage, database)) {
+      try {
+        waitUntil(
+            () -> readEventSummaries(database),
+            events -> events.stream().anyMatch(event -> event.endsWith(deliveredId)));
+      } finally {
+        silentNodes.forEach(cluster::resume);
+      }
       long sequence =
           waitUntil(
               () -> database.call(sql -> sql.queryLong("SELECT payment_sequence FROM invoices")),
@@ -242,7 +281,6 @@ class MerchantLostPayerZoneIT {
 
   @Test
   void readsTheTermsFromTheWatchtowersWhileTheLedgerIsDown() {
-    listPayerWatchtowers().forEach(cluster::start);
     try (Connection connection = shop.wallet.connect()) {
       NetworkClient network = connection.getNetwork();
       waitUntil(

@@ -38,8 +38,9 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
    * @param transfers the delivered payments, by id
    * @param unresolvedIds the ids that neither the ledger nor a watchtower has explained
    */
-  record Result(Map<Hash, IncomingTransfer> transfers, Set<Hash> unresolvedIds) {
-    static final Result EMPTY = new Result(Map.of(), Set.of());
+  record Result(
+      Map<Hash, IncomingTransfer> transfers, Set<Hash> unresolvedIds, boolean isLedgerSilent) {
+    static final Result EMPTY = new Result(Map.of(), Set.of(), false);
 
     private void addTransfer(IncomingTransfer transfer) {
       Hash id = transfer.computeId();
@@ -58,8 +59,9 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
       return Result.EMPTY;
     }
     // The event loop changes it, while this thread waits.
-    Result result = new Result(new HashMap<>(), new HashSet<>(ids));
-    connection.await(() -> runInChunks("the ledger", ids, chunk -> askLedger(chunk, result)));
+    Result result = new Result(new HashMap<>(), new HashSet<>(ids), false);
+    boolean hasLedgerAnswered =
+        connection.await(() -> runInChunks("the ledger", ids, chunk -> askLedger(chunk, result)));
     List<Hash> remainingIds = ids.stream().filter(result.unresolvedIds::contains).toList();
     connection.await(
         () ->
@@ -67,7 +69,7 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
                 IntStream.range(0, connection.getNetwork().getTopology().getZoneCount())
                     .mapToObj(zone -> addDebits(zone, remainingIds, result))
                     .toList()));
-    return result;
+    return new Result(result.transfers, result.unresolvedIds, !hasLedgerAnswered);
   }
 
   private CompletableFuture<Void> askLedger(List<Hash> ids, Result result) {
@@ -89,7 +91,7 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
             .toList());
   }
 
-  private CompletableFuture<Void> addDebits(int zone, List<Hash> ids, Result result) {
+  private CompletableFuture<Boolean> addDebits(int zone, List<Hash> ids, Result result) {
     NetworkClient network = connection.getNetwork();
     ChannelReader reader = network.createStaleReader(owner, network.getWatchtowers(zone));
     return runInChunks(
@@ -103,19 +105,21 @@ record DeliveryFinder(Connection connection, ReadCredentials owner) {
                         debits.stream().map(IncomingTransfer::of).forEach(result::addTransfer)));
   }
 
-  /** Stops at the first failure, so that a silent {@code source} costs one timeout. */
-  private static CompletableFuture<Void> runInChunks(
+  /** Returns false at the first failure, so that a silent {@code source} costs one timeout. */
+  private static CompletableFuture<Boolean> runInChunks(
       String source, List<Hash> ids, Function<List<Hash>, CompletableFuture<Void>> lookup) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
     for (List<Hash> chunk :
         ids.stream().gather(Gatherers.<Hash>windowFixed(IncomingDebits.MAX_ID_COUNT)).toList()) {
       done = done.thenCompose(_ -> lookup.apply(chunk));
     }
-    return done.exceptionally(
-        failure -> {
-          LOG.warn("A deposit's lookup at {} failed: {}", source, Futures.describeFailure(failure));
-          return null;
-        });
+    return done.thenApply(_ -> true)
+        .exceptionally(
+            failure -> {
+              LOG.warn(
+                  "A deposit's lookup at {} failed: {}", source, Futures.describeFailure(failure));
+              return false;
+            });
   }
 
   private DeliveryReader createReader() {

@@ -14,6 +14,7 @@ import io.nereid.protocol.core.Hash;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,8 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
     List<HistoryEntry> unresolved =
         deposits.stream().filter(deposit -> result.unresolvedIds().contains(deposit.id())).toList();
     return sql -> {
-      new UnresolvedDeposits(sql).insertDeposits(unresolved, zone.getNetworkTime());
+      new UnresolvedDeposits(sql)
+          .insertDeposits(unresolved, result.isLedgerSilent(), zone.getNetworkTime());
       Map<Hash, Event> replacements = new HashMap<>();
       matchInvoices(new Invoices(sql), deliveries)
           .forEach(event -> replacements.put(getPaymentId(event), event));
@@ -69,7 +71,8 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
     lease.runFenced(
         sql -> {
           UnresolvedDeposits table = new UnresolvedDeposits(sql);
-          table.deferDeposits(result.unresolvedIds(), zone.getNetworkTime());
+          table.deferDeposits(
+              result.unresolvedIds(), result.isLedgerSilent(), zone.getNetworkTime());
           table.deleteDeposits(
               deposits.stream()
                   .map(HistoryEntry::id)
@@ -112,6 +115,7 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
       return List.of();
     }
     invoices.lockInvoices();
+    invoices.excludeEarlierCredits(listChainCredits(deliveries));
     List<String> references =
         deliveries.stream().map(Delivery::reference).filter(Objects::nonNull).toList();
     Map<String, StoredInvoice> byReference = invoices.findInvoices(references);
@@ -136,6 +140,20 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
     }
     invoices.savePayments(paid);
     return events;
+  }
+
+  private static List<Invoices.Credit> listChainCredits(List<Delivery> deliveries) {
+    List<Invoices.Credit> credits = new ArrayList<>();
+    for (Delivery delivery : deliveries) {
+      HistoryEntry payment = delivery.payment;
+      if (delivery.reference != null && payment.sequence() > 0) {
+        credits.add(
+            new Invoices.Credit(
+                delivery.reference, payment.amount(), delivery.timeMillis, payment.sequence()));
+      }
+    }
+    credits.sort(Comparator.comparingLong(Invoices.Credit::sequence));
+    return credits;
   }
 
   private static Event.Type classifyDelivery(Delivery delivery, @Nullable StoredInvoice invoice) {

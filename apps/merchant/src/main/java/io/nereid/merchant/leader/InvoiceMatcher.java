@@ -8,6 +8,7 @@ import io.nereid.merchant.store.Event;
 import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.StoredInvoice;
+import io.nereid.merchant.store.UnresolvedDeposits;
 import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,11 @@ final class InvoiceMatcher {
     // The payer chooses the reference. No invoice has one that the database cannot store.
     List<CreditRecord> candidates =
         credits.stream().filter(credit -> lease.database().canStore(getReference(credit))).toList();
+    List<String> references = candidates.stream().map(InvoiceMatcher::getReference).toList();
+    // The invoice may belong to a delivery, and a replay must repeat the first match.
+    while (lease.database().call(sql -> new UnresolvedDeposits(sql).holdsInvoice(references))) {
+      Thread.sleep(RECORD_TIMEOUT);
+    }
     Map<Long, StoredInvoice> invoices =
         lease.callFencedOnInvoices(sql -> applyCredits(new Invoices(sql), candidates));
     batches.put(

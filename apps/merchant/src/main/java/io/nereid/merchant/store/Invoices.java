@@ -141,11 +141,11 @@ public record Invoices(Sql sql) {
         """
         UPDATE invoices SET status = 'EXPIRED' WHERE reference IN (
           SELECT reference FROM invoices WHERE status = 'OPEN' AND expires_at < ? AND NOT EXISTS (
-            SELECT 1 FROM unresolved_deposits AS deposit
-            WHERE deposit.amount = invoices.amount AND credited_at <= expires_at AND credit_sequence > prior_credit_sequence)
+            SELECT 1 FROM unresolved_deposits AS deposit WHERE %s)
           ORDER BY expires_at LIMIT ?)
         RETURNING *
-        """,
+        """
+            .formatted(UnresolvedDeposits.MAY_PAY_INVOICE),
         Invoices::readInvoice,
         timeMillis,
         limit);

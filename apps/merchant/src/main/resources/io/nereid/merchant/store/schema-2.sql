@@ -25,7 +25,9 @@ CREATE TABLE unresolved_deposits (
   retry_at BIGINT NOT NULL,
   amount BIGINT NOT NULL,
   credit_sequence BIGINT NOT NULL,
-  credited_at BIGINT NOT NULL
+  credited_at BIGINT NOT NULL,
+  -- Otherwise the ledger lacks the terms, and the lookup may never succeed.
+  is_ledger_silent BOOLEAN NOT NULL
 );
 CREATE INDEX due_deposits ON unresolved_deposits (retry_at);
 CREATE INDEX deposits_by_amount ON unresolved_deposits (amount);
