@@ -23,6 +23,7 @@ A node that only acknowledged blocks could not attest exits, and two of those wo
 **Proposal for the rest, not built.** Let a node fetch a zone's index records for the lost heights from a peer, with the evidence that stays local. Keys are hashes under each node's own salt and do not name their zone,
 so this needs a new index format.
 
-**Tests.** `ArchiveFaultTest.lostPackDoesNotKeepAnotherZoneFromBeingIndexed` and `indexThatOmitsAZoneAnswersNothingAboutItsArchivedBlocks`. `emptyWatchtowerRecoversDespiteALostPack` is expected to fail.
+**Tests.** `ArchiveFaultTest.lostPackDoesNotKeepAnotherZoneFromBeingIndexed` and `indexThatOmitsAZoneAnswersNothingAboutItsArchivedBlocks`. `emptyWatchtowerRecoversDespiteALostPack` and
+`damagedRunsAreRebuiltForAnotherZoneDespiteALostPack` are expected to fail.
 
 **Cost.** A list in the manifest. The archive is read a second time once the block is back.

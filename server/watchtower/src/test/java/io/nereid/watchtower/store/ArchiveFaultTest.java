@@ -427,6 +427,22 @@ class ArchiveFaultTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-lost-pack-blocks-index-rebuild.md",
+      withExceptions = AssertionError.class)
+  void damagedRunsAreRebuiltForAnotherZoneDespiteALostPack() {
+    loseAPack();
+    bucket.listPaths().stream()
+        .filter(path -> path.contains("/index/watchtower-0/"))
+        .forEach(bucket::deleteFile);
+
+    host.restart();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertServesHistory(1);
+  }
+
+  @Test
   void indexThatOmitsAZoneAnswersNothingAboutItsArchivedBlocks() {
     DiskImage intactBucket = loseAPackAndTheIndex();
     Transfer terms =
