@@ -99,7 +99,7 @@ A killed process cannot announce its bound, so it keeps it in tmpfs as it goes (
 **Why it is safe.** A process joins in one of three ways: with both replies, with an announced shutdown, or with a confirmed record. Suppose that peer B confirms the record on host X, and take the
 first process that joined after its last write. It did not use that record, or it would have written it. With both replies, it has invalidated B's token. The shutdown that it could use is the
 writer's, and went to B by rule 4. Any other shutdown or record was invalidated when the first process of X's record joined, by the same argument. So no such process exists, and the record
-bounds every promise. Tokens are random and live only in the peer's memory, so a delayed probe or a restart of the peer can only invalidate one. The argument uses no disk and no clock.
+bounds every promise. Tokens are random and live only in the peer's memory, so a delayed probe or a restart of the peer can only invalidate one. The argument uses no disk and no clock. It assumes that each process has ended before the next one joins.
 
 | Fault | Result |
 | --- | --- |
@@ -109,10 +109,14 @@ bounds every promise. Tokens are random and live only in the peer's memory, so a
 | A copy of the tmpfs file is restored | The file holds its own change time, which a restore cannot set |
 | `/dev/shm` is missing, full, not a tmpfs, or the file is locked or another user's | The process has no record, like one on another host |
 | A peer or an interim process runs dceecdca | It confirms nothing and probes without a token |
-| Two processes with one identity | Rule 5. While both run, they are as unsafe as before |
+| Two processes with one identity | Rule 5, at each peer that sees the earlier one return. See below for a peer that does not |
 | A virtual machine resumes from a snapshot of its memory | A running process then has old promises in its heap, which no guard covered before either. If the process was stopped, its record is refused by each peer that a later process has sent a message. A peer that was cut off all that time confirms it. No rule can avoid that, if the same state may resume beside either peer |
 
-The last row is why the fault model now says that memory must not go back.
+Rule 5 does not cover this schedule, found by reasoning. Process 1 is paused on X. Process 2 joins on Y and crashes. Process 1 resumes, and commits with A while B is cut off. Process 3 starts on Y
+while A is down, and B confirms its record, which lacks those commits. Before the record, the same happened if process 2 stopped cleanly and told B, or if process 1 resumed beside a lagging B.
+No rule at the peers closes it: if A has restarted, process 1 looks like one that must go on while B is down, and process 3 like one that crashed while A is down.
+
+This schedule and the last row are why the fault model now says that a replica must not return with old memory.
 
 `RestartSchedule` restarts one replica 40 times, by crash, power loss or clean shutdown, with a peer cut off, on a new or a former machine, with or without a record, and with a current, old or empty disk.
 0 of 2,000 seeds fail. Each rule was then removed:
