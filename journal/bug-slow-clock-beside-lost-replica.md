@@ -11,4 +11,7 @@ since that host's clock would count twice and could move the time ahead.
 
 **Test.** `ClockSkewTest.oneWrongHostHasNoEffectAfterRestartsBesideALostReplica`.
 
-**Cost.** While a clock is missing, a replica's clock and the ledger's that are both ahead move the time. With the ledger on a replica's host only two hosts are left, so a slow one still delays the time by the group's downtime.
+**The first fix caused a new bug**, which a model-run tester found: while a clock was missing, the ledger's and one replica's that jumped ahead moved the time for good. The ledger's now counts only until
+the batches have reached both replicas' clocks (`twoClocksThatJumpAheadBesideALostReplicaDoNotMoveTheZonesTime`).
+
+**Cost.** If a replica's clock is ahead from the restart on, and the ledger's is too, they move the time. That looks like a longer downtime with the other clock behind. With the ledger on a replica's host only two hosts are left, so a slow one still delays the time by the group's downtime.

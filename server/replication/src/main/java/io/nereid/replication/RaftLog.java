@@ -205,6 +205,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasPeerClock() {
+    return clock.getReportCount() > 0;
+  }
+
+  @Override
   public boolean hasAllClocks() {
     return clock.getReportCount() == peers.size();
   }

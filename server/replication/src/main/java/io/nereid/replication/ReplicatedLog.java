@@ -71,6 +71,9 @@ public interface ReplicatedLog {
   /** Returns the latest of the replicas' wall clocks, in Unix milliseconds. */
   long getLatestTimeMillis();
 
+  /** Returns whether a peer has reported its clock since this replica's start. */
+  boolean hasPeerClock();
+
   /** Returns whether both peers have reported their clocks since this replica's start. */
   boolean hasAllClocks();
 

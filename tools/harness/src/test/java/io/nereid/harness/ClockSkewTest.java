@@ -130,20 +130,37 @@ class ClockSkewTest {
       simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofSeconds(skewSeconds));
     }
     replicas.getFirst().setClockSkew(Duration.ofSeconds(skewSeconds));
-    replicas.getLast().crash();
-    simulation.runFor(Duration.ofSeconds(2));
-    for (Host replica : replicas.subList(0, 2)) {
-      cluster.shutDownReplica(replica);
-      simulation.runUntil(() -> !replica.isRunning(), Duration.ofMinutes(1));
-      replica.start();
-      simulation.runFor(Duration.ofSeconds(3));
-    }
+    restartBesideALostReplica();
     simulation.runFor(Duration.ofMinutes(2));
 
     assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
     long maxLag = hasLedger ? 10_000 : 1_000;
     assertThat(alice.readView().zoneTime())
         .isBetween(alice.getTime() - maxLag, alice.getTime() + 1_000);
+  }
+
+  @Test
+  void twoClocksThatJumpAheadBesideALostReplicaDoNotMoveTheZonesTime() {
+    restartBesideALostReplica();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    simulation.getHost(NodeId.LEDGER).setClockSkew(Duration.ofDays(1));
+    cluster.listReplicas(0).getFirst().setClockSkew(Duration.ofDays(1));
+    simulation.runFor(Duration.ofSeconds(8));
+
+    assertThat(alice.submit(alice.sign(bob, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(alice.readView().zoneTime()).isLessThanOrEqualTo(alice.getTime() + 5_000);
+  }
+
+  private void restartBesideALostReplica() {
+    cluster.listReplicas(0).getLast().crash();
+    simulation.runFor(Duration.ofSeconds(2));
+    for (Host replica : cluster.listReplicas(0).subList(0, 2)) {
+      cluster.shutDownReplica(replica);
+      simulation.runUntil(() -> !replica.isRunning(), Duration.ofMinutes(1));
+      replica.start();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
   }
 
   private void restartWithLedgerOnFirstHost() {

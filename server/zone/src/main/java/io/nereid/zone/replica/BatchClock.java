@@ -34,18 +34,21 @@ final class BatchClock {
     batchOffsetMillis = Math.max(batchOffsetMillis, timeMillis - getMonotonicMillis());
   }
 
-  /** Records whether the batches have reached the median of all three clocks. */
+  /** Records whether the batches have reached the median of three clocks, or the later of two. */
   void checkContinuity(ReplicatedLog log) {
-    isContinuous |=
-        log.hasAllClocks() && log.getTimeMillis() <= extrapolateBatchTime() + MAX_LEAD_MILLIS;
+    long time = log.hasAllClocks() ? log.getTimeMillis() : log.getLatestTimeMillis();
+    isContinuous |= log.hasPeerClock() && time <= extrapolateBatchTime() + MAX_LEAD_MILLIS;
   }
 
   long getTimeMillis(ReplicatedLog log) {
     if (!log.hasAllClocks()) {
-      // Another source replaces the missing clock in the median.
+      // The batches' time replaces the missing clock in the median, and the ledger's adds a
+      // downtime that it may omit.
       long earliest = log.getEarliestTimeMillis();
       long ledgerTime =
-          isLedgerOnReplicaHost ? earliest : ledger.estimateTimeMillis().orElse(earliest);
+          isContinuous || isLedgerOnReplicaHost
+              ? earliest
+              : ledger.estimateTimeMillis().orElse(earliest);
       return Math.max(
           earliest,
           Math.min(Math.max(ledgerTime, extrapolateBatchTime()), log.getLatestTimeMillis()));
