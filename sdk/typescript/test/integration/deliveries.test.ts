@@ -20,8 +20,10 @@ const faultyFetch: Fetch = (url, init) =>
 const [payer, shop, neighbour] = await Promise.all([
   openWallet(cluster, { balance: 1000n }),
   openWallet(cluster, { zone: 1, balance: 1n, fetch: faultyFetch }),
-  openWallet(cluster, { zone: 1, balance: 45n }),
+  openWallet(cluster, { zone: 1, balance: 46n }),
 ]);
+// A wallet's first payment needs every zone.
+assertStatus(await neighbour.pay({ recipient: payer.address, amount: 1n, reference: 'first' }), 'final');
 const invoice = await shop.createInvoice({ amount: 45n, reference: 'order', expiresInMillis: 3_600_000 });
 await waitUntil('a pending payment', async () => {
   cluster.signalZone(1, 'SIGSTOP');
