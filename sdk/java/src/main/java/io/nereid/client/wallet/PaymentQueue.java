@@ -298,6 +298,9 @@ final class PaymentQueue implements Pipeline.Listener {
     if (isReading) {
       return;
     }
+    if (lastReadFailure != null && store.getGapEnd() > 0) {
+      searchWaitingCalls();
+    }
     long number = ++startedRefreshCount;
     PaymentCall first = queue.first();
     CompletableFuture<ChannelView> viewRead =
@@ -320,6 +323,26 @@ final class PaymentQueue implements Pipeline.Listener {
                 READ_TIMEOUT)
             .thenCompose(unused -> search)
             .thenRun(() -> lastCompletedRefresh = number));
+  }
+
+  /** A silent zone can fail every refresh, but this zone alone proves an earlier payment. */
+  private void searchWaitingCalls() {
+    for (PaymentCall call :
+        queue.stream()
+            .skip(1)
+            .filter(it -> it.searchedSequence < store.getGapEnd())
+            .limit(MAX_CONCURRENT_SEARCHES)
+            .toList()) {
+      Futures.observe(
+          loop,
+          searchHistory(call),
+          unused -> {
+            if (queue.contains(call) && attachToEarlierTransfer(call)) {
+              queue.remove(call);
+            }
+          },
+          unused -> {});
+    }
   }
 
   private void searchGap() {

@@ -1,0 +1,13 @@
+# A restored wallet did not find its own zone's payment while another zone was silent
+
+**Found by** simulation: seed 9246809 of the commit e3a79c92, by `Progress`.
+
+**Symptom.** A repeat of a signed payment ended as `not_sent` for as long as another zone and its watchtowers were silent. It paid nothing twice.
+
+**Cause.** Only the first call of the queue was looked up beside the search of the other zones. The later ones waited for that search.
+
+**Fix.** After a failed search, the Java wallet looks up the waiting calls in its own zone. The TypeScript wallet was not examined for this.
+
+**Test.** `SilentZoneRepeatTest`.
+
+**Cost.** Up to 32 lookups after each failed search.
