@@ -1,11 +1,14 @@
-# Overload outlasted its cause, and three scenarios miss their latency limits
+# Overload outlasted its cause, and `hot-zone` misses its latency limit
 
 **Found by** benchmark runs, and by a model-run tester of overload. In cluster benchmarks, latency stayed high for 20 to 40 s after an overload.
 
 **The lasting overload no longer shows.** Its one known cause in the servers, [a throttled hot merchant](bug-hot-merchant-stays-throttled.md), is fixed and has a test. The rest is the backlog of
 [clients that ignore backpressure](overload.md#recovery-counted-from-the-fall-of-the-offered-rate). The cluster benchmarks were not repeated.
 
-**Open: the latency limits.** The scenarios are their tests, and CI does not judge timing. These runs had 7 cores of a machine with a load average of 35 to 90, and none broke P1 to P5.
+**Open: `hot-zone`.** On an idle machine of 32 cores, the neighbors' p99 was 343 ms against 100 (seed 829101), while `slow-server` and `slow-watchtower` passed. No recorded run of any
+build has [met that limit](fairness.md): three JVMs and their compilers share one CPU. [One cause](bug-gradual-surge-widens-window.md) is fixed. `HotZoneIT` is expected to fail.
+
+**On a busy machine** the other two miss theirs as well. These runs had 7 cores of a machine with a load average of 35 to 90, and none broke P1 to P5.
 
 | Scenario | At dceecdca | Now | Cause |
 | --- | --- | --- | --- |
