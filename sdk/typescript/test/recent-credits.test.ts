@@ -154,3 +154,17 @@ test('a refresh for an export reads the credits of a missing segment again', asy
 
   assert.deepEqual(await listExportedSequences(state), listSequences(1, 2100));
 });
+
+test('a damaged segment that still parses becomes a gap', async (context) => {
+  const { store } = await openDirectory(context);
+  await addCredits(await openState(store), 1, 2100);
+  const content = (await store.segments.load(1)) as string;
+  const damaged = content.replace(/(?<="signature":")./, (digit) => (digit === '0' ? '1' : '0'));
+  assert.notEqual(damaged, content);
+  await store.segments.save(1, damaged);
+  const state = await openState(store);
+
+  await state.removeUnusableSegments();
+
+  assert.deepEqual(state.getCredits().findLastGap(), { from: 1001n, to: 2000n });
+});

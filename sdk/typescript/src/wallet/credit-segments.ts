@@ -1,12 +1,14 @@
 import { list, parseJson, struct } from '../encoding/codec.js';
-import { u32, u64 } from '../encoding/primitives.js';
-import { InputError } from '../errors.js';
+import { hash, type Hex, u32, u64 } from '../encoding/primitives.js';
 import { CreditRecord } from '../protocol/channel-types.js';
+import { hashBytes } from '../protocol/messages.js';
 import { createRange, type CreditSegment, RecentCredits } from './recent-credits.js';
 import type { WalletStore } from './store.js';
 
-export const StoredSegment = struct({ index: u32, from: u64, to: u64, firstHeight: u64 });
+export const StoredSegment = struct({ index: u32, from: u64, to: u64, firstHeight: u64, contentHash: hash });
 const SegmentContent = struct({ credits: list(CreditRecord) });
+
+const hashContent = (content: string): Hex => hashBytes(new TextEncoder().encode(content));
 
 /**
  * Moves credits to the store's segments, so that neither the document nor the memory grows with their number.
@@ -31,9 +33,14 @@ export class CreditSegments {
     for (let run; this.store.segments && (run = this.credits.findFullRun());) {
       let index = 0;
       while (this.#usedIndices.has(index)) index++;
-      await this.store.segments.save(index, JSON.stringify(SegmentContent.toJson({ credits: run })));
+      const content = JSON.stringify(SegmentContent.toJson({ credits: run }));
+      await this.store.segments.save(index, content);
       this.#usedIndices.add(index);
-      this.credits.addSegment({ index, ...createRange(run[0] as CreditRecord, run.at(-1)) });
+      this.credits.addSegment({
+        index,
+        contentHash: hashContent(content),
+        ...createRange(run[0] as CreditRecord, run.at(-1)),
+      });
     }
   }
 
@@ -63,20 +70,12 @@ export class CreditSegments {
   }
 
   async #loadSegment(segment: CreditSegment): Promise<readonly CreditRecord[]> {
-    const credits = parseSegment(await this.store.segments?.load(segment.index));
-    if (credits[0] && createRange(credits[0]).from === segment.from) return credits;
+    const content = await this.store.segments?.load(segment.index);
+    if (content !== undefined && hashContent(content) === segment.contentHash)
+      return parseJson(SegmentContent, content).credits;
     this.credits.segments = this.credits.segments.filter((other) => other !== segment);
     // A damaged segment may be the last copy of its other credits, so only a new one replaces it.
     this.#usedIndices.delete(segment.index);
     return [];
-  }
-}
-
-function parseSegment(content: string | undefined): readonly CreditRecord[] {
-  try {
-    return content === undefined ? [] : parseJson(SegmentContent, content).credits;
-  } catch (error) {
-    if (error instanceof InputError) return [];
-    throw error;
   }
 }

@@ -1,3 +1,4 @@
+import type { Hex } from '../encoding/primitives.js';
 import type { CreditRecord } from '../protocol/channel-types.js';
 
 /** About 3 MB of the store. */
@@ -13,6 +14,7 @@ interface CreditRange {
 /** Credits that are in the store's segment `index`, and not in memory. */
 export interface CreditSegment extends CreditRange {
   readonly index: number;
+  readonly contentHash: Hex;
 }
 
 const getSequence = ({ credit }: CreditRecord): bigint => credit.state.opening.creditSequence;
