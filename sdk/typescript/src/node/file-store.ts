@@ -25,7 +25,13 @@ export class FileStore implements WalletStore {
     await mkdir(path, { recursive: true, mode: 0o700 });
     const directory = await realpath(path);
     await syncDirectory(dirname(directory));
-    return new FileStore(directory, await readInstanceId(directory), await lockDirectory(directory));
+    const unlock = await lockDirectory(directory);
+    try {
+      return new FileStore(directory, await readInstanceId(directory), unlock);
+    } catch (error) {
+      await unlock();
+      throw error;
+    }
   }
 
   load(): Promise<string | undefined> {
