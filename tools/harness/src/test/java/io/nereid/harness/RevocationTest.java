@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked delegate reads nothing at any node, and other readers keep their access. */
 class RevocationTest extends ZoneFixture {
@@ -227,6 +228,33 @@ class RevocationTest extends ZoneFixture {
 
     assertThat(revokeAt(first, merchant.key)).isEqualTo(200);
     assertThat(revokeAt(first, merchant.key)).isEqualTo(429);
+  }
+
+  @Test
+  void sealedZoneStoresNoRevocationOfAChannelThatNeverOpened() {
+    sealZone();
+    Account unopened = new Account(cluster, 0, 0);
+    HttpRequest request = createRevocation(unopened.address, revokedKey, unopened.key);
+
+    assertThat(cluster.fetch(watchtowers.getFirst().getNodeId(), request).status()).isEqualTo(404);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-sealed-revocations-grow-log.md",
+      withExceptions = AssertionError.class)
+  void sealedZoneBoundsTheRevocationsOfOneChannel() {
+    sealZone();
+    List<Integer> statuses = new ArrayList<>();
+
+    for (int count = 0; count < 1_100; count++) {
+      SigningKey delegate = SigningKey.generate(simulation.getRandom());
+      HttpRequest request = createRevocation(merchant.address, delegate, merchant.key);
+      statuses.add(cluster.fetch(watchtowers.getFirst().getNodeId(), request).status());
+      simulation.runFor(Duration.ofMillis(110));
+    }
+
+    assertThat(statuses.getLast()).isNotEqualTo(200);
   }
 
   private void sealZone() {

@@ -17,12 +17,11 @@ import io.nereid.watchtower.store.endpoint.SealedRevocations;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** {@code POST /v1/revocations} for a sealed zone. Owned by the event loop. */
 final class RevocationRoute implements Router.Handler {
-  /** Bounds what one owner adds to the log. All channels without a credit count as one. */
+  /** Bounds what one owner adds to the log. */
   private static final int INTERVAL_MILLIS = 100;
 
   private enum Admission {
@@ -35,8 +34,8 @@ final class RevocationRoute implements Router.Handler {
   private final Hash networkId;
   private final ArchiveHistory history;
 
-  /** The open channels that revoked in the last interval, and an empty value for the others. */
-  private final Set<Optional<Address>> recentChannels = new HashSet<>();
+  /** The channels that revoked in the last interval. */
+  private final Set<Address> recentChannels = new HashSet<>();
 
   RevocationRoute(EventLoop loop, Hash networkId, ArchiveHistory history) {
     this.loop = loop;
@@ -56,6 +55,7 @@ final class RevocationRoute implements Router.Handler {
           ArchiveHistory.createUnavailableError(
               "zone " + channel.zone() + " is not sealed, so its leader takes revocations"));
     }
+    history.requireServing(channel);
     SealedRevocations revocations = history.getReader(channel.zone()).getRevocations();
     Reply<Revocation> reply = new JsonReply<>(exchange);
     history.<Admission>readStale(
@@ -69,8 +69,12 @@ final class RevocationRoute implements Router.Handler {
             admission -> {
               if (admission == Admission.BAD_SIGNATURE) {
                 reply.fail(revocation.toSignatureError());
-              } else if (!tryAcquireRate(
-                  Optional.of(channel).filter(_ -> admission == Admission.OPEN_CHANNEL))) {
+              } else if (admission == Admission.UNOPENED_CHANNEL) {
+                reply.fail(
+                    ApiError.of(
+                        ErrorCode.NOT_FOUND,
+                        "channel " + channel + " has no history in its sealed zone"));
+              } else if (!tryAcquireRate(channel)) {
                 reply.fail(
                     ApiError.ofRetryable(
                         ErrorCode.OVERLOADED,
@@ -88,7 +92,7 @@ final class RevocationRoute implements Router.Handler {
         : Admission.UNOPENED_CHANNEL;
   }
 
-  private boolean tryAcquireRate(Optional<Address> channel) {
+  private boolean tryAcquireRate(Address channel) {
     boolean isAcquired = recentChannels.add(channel);
     if (isAcquired) {
       loop.schedule(Duration.ofMillis(INTERVAL_MILLIS), () -> recentChannels.remove(channel));
