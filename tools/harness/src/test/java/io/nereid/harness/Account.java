@@ -1,9 +1,11 @@
 package io.nereid.harness;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Delegation;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
@@ -179,8 +181,16 @@ final class Account {
     return outcome;
   }
 
+  /** Reads once more if the leader has handed over between its status and the read. */
   ChannelView readView() {
-    return read("", Map.of()).decodeJson(ChannelView.class);
+    try {
+      return read("", Map.of()).decodeJson(ChannelView.class);
+    } catch (ApiException e) {
+      if (e.getError().code() != ErrorCode.NOT_LEADER) {
+        throw e;
+      }
+      return read("", Map.of()).decodeJson(ChannelView.class);
+    }
   }
 
   long readBalance() {
