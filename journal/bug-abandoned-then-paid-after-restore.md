@@ -10,10 +10,13 @@
 store ends the wait, since it takes the sequence that the lost transfers need. So does an exit, and a channel that was never funded has none.
 
 A `pay` that was refused in that time was at first still `abandoned`, and the simulation's `WalletVerdicts` exempted it. It is now `unknown`, unless the reason stops the lost
-transfer too: a low balance, an exit that has reached the zone, an amount that no refund or withdrawal may have, or a sealed recipient's zone, which simulation seed 8300090 showed to be missing.
+transfer too: an empty channel, an exit that has reached the zone, or a sealed recipient's zone, which simulation seed 8300090 showed to be missing. A low balance at first counted too,
+until a model-run tester repeated the reference with a larger amount than the lost transfer's.
 
 **A copied store** was opened without a restore, and had no such wait. A store now records the change time of an empty file beside it, which no tool can copy. If that differs at
 a start, the store is a copy, and waits like a restored one. An inode's number would not do, since a file system reuses it after `rm -r` and `cp -r`.
+The same tester found two gaps in Java: a copy from before the store's first use, so `create` now records the time too; and a copy that repeats a stored transfer, on which the original may have
+pipelined another, so only a newly signed transfer ends the wait.
 
 **Tests.** `RestoreTest`, `moves-and-exits.test.ts`, the copy of a store in `scenarios/table.ts` for both SDKs, and the simulation, whose wallets restore after a disk loss, without the exemption.
 

@@ -1,4 +1,4 @@
-import type { Channel } from '../client/channel.js';
+import { type Channel, computeBalance, mergeTotals } from '../client/channel.js';
 import { type CallOptions, ignoreTimeout, sleep } from '../client/deadline.js';
 import { ApiError, isConnectFailure, isTransient } from '../client/http.js';
 import type { Network } from '../client/network.js';
@@ -23,13 +23,10 @@ const MAX_BATCH_SIZE = 512;
 const MAX_CALL_COUNT = 100_000;
 const REPLAN_DELAY_MILLIS = 1000;
 const SEAL_CHECK_TIMEOUT_MILLIS = 3000;
-/** For these, the zone would also refuse an earlier transfer of the same payment. */
+/** For these, the zone would also refuse an earlier transfer of the reference, whatever its amount. */
 const REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS: readonly AbandonReason[] = [
-  'insufficient_funds',
   'channel_exiting',
   'recipient_zone_sealed',
-  'below_minimum_withdrawal',
-  'refund_exceeds_payment',
 ];
 
 interface BatchEntry {
@@ -277,7 +274,9 @@ export class PaymentQueue {
       outcome.reason === 'link_down' &&
       ignoreTimeout(network.isSealed(parseAddress(call.request.recipient).zone, options));
     const mayHaveLostTransfer =
-      state.attempts.lostTransferExpiry !== undefined && call.request.givenReference !== undefined;
+      state.attempts.lostTransferExpiry !== undefined &&
+      call.request.givenReference !== undefined &&
+      !(outcome.reason === 'insufficient_funds' && computeBalance(mergeTotals(state.evidence)) === 0n);
     const describeOutcome = (reason: AbandonReason): PaymentOutcome =>
       mayHaveLostTransfer && !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(reason)
         ? {

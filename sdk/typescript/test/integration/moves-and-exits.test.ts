@@ -285,7 +285,11 @@ test('a restored wallet calls no expired invoice abandoned while a lost transfer
   // On a slow machine, the lost transfers may have expired.
   assert.ok(status === 'unknown' || performance.now() - startMillis > 30_000, status);
   const result = await restored.pay({ recipient: shop.address, amount: 5000n, reference: 'car' });
-  assert.equal(result.status === 'abandoned' && result.reason, 'insufficient_funds');
+  // A lost transfer may have a smaller amount.
+  assert.ok(result.status === 'unknown' || performance.now() - startMillis > 30_000, result.status);
+  assertStatus(await restored.pay({ recipient: shop.address, amount: 1n }), 'final');
+  const repeat = await restored.pay({ recipient: shop.address, amount: 5000n, reference: 'car' });
+  assert.equal(repeat.status === 'abandoned' && repeat.reason, 'insufficient_funds');
 });
 
 test('a restore stores the exit', async () => {

@@ -57,6 +57,7 @@ public final class Wallet implements AutoCloseable {
   private Wallet(
       WalletDirectory files, WalletDirectory.Lock lock, Connection connection, Signer signer) {
     String instanceId = files.readStoreInstanceId();
+    String firstId = files.readFirstInstanceId();
     this.receivedCredits = files.getReceivedCredits(signer.address(), connection);
     this.lock = lock;
     this.connection = connection;
@@ -66,7 +67,7 @@ public final class Wallet implements AutoCloseable {
             () ->
                 new AsyncWallet(
                     connection.getNetwork(), lock.disk(), signer.address().zone(), signer.key()));
-    connection.await(() -> core.recordStoreInstance(instanceId));
+    connection.await(() -> core.recordStoreInstance(instanceId, firstId));
   }
 
   /** Creates a wallet with a new key, encrypted with {@code passphrase}, and opens it. */

@@ -16,6 +16,7 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.LocalDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,6 +73,9 @@ public record WalletDirectory(Path path) {
     try (Lock unused = directory.lock(Wallet.STORE_NAME)) {
       directory.requireAbsent();
       JsonFiles.writeSecret(path.resolve(ClientConfig.FILE_NAME), config);
+      SecretFiles.write(
+          directory.getFirstInstanceFile(),
+          directory.readStoreInstanceId().getBytes(StandardCharsets.UTF_8));
       // The key comes last: a directory without it is not a wallet yet.
       keyFile.write(path.resolve(KeyFile.FILE_NAME));
     }
@@ -146,6 +150,19 @@ public record WalletDirectory(Path path) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the result of {@link #readStoreInstanceId} at the creation, if that recorded it. */
+  @Nullable String readFirstInstanceId() {
+    try {
+      return Files.exists(getFirstInstanceFile()) ? Files.readString(getFirstInstanceFile()) : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Path getFirstInstanceFile() {
+    return path.resolve(Wallet.STORE_NAME).resolve("first-instance");
   }
 
   /** Locks the store that {@link Wallet} opens, or throws LockedException. */

@@ -102,16 +102,16 @@ public final class OrphanedTransfers {
   }
 
   /**
-   * Expects lost transfers if the store was last opened with another {@code instanceId}, and so is
-   * a copy. Returns whether anything has changed.
+   * Expects lost transfers if the store was last opened, or else created, with another {@code
+   * instanceId}, and so is a copy. Returns whether anything has changed.
    */
-  public boolean recordInstance(String instanceId) {
+  public boolean recordInstance(String instanceId, @Nullable String firstId) {
     String lastId = log.get(INSTANCE_KEY, String.class);
     if (instanceId.equals(lastId)) {
       return false;
     }
     log.put(INSTANCE_KEY, String.class, instanceId);
-    if (lastId != null) {
+    if (lastId != null || (firstId != null && !firstId.equals(instanceId))) {
       expectLostTransfers();
     }
     return true;

@@ -41,21 +41,6 @@ public enum AbandonReason {
     };
   }
 
-  /**
-   * Returns whether the zone would also refuse an earlier transfer of the same payment. {@code
-   * CHANNEL_EXITING} does not show that: the ledger has an exit before the zone does.
-   */
-  boolean excludesEarlierTransfers() {
-    return switch (this) {
-      case INSUFFICIENT_FUNDS,
-          RECIPIENT_ZONE_SEALED,
-          BELOW_MINIMUM_WITHDRAWAL,
-          REFUND_EXCEEDS_PAYMENT ->
-          true;
-      default -> false;
-    };
-  }
-
   public String getDescription() {
     return description;
   }

@@ -288,10 +288,12 @@ public final class AsyncWallet implements AutoCloseable {
   /**
    * Takes the id of this copy of the store's files. A new copy lacks the transfers that its
    * original has signed since, so it waits for them as after a restore.
+   *
+   * @param firstId the id at the creation of the files, unless an earlier release created them
    */
-  public CompletableFuture<Void> recordStoreInstance(String instanceId) {
+  public CompletableFuture<Void> recordStoreInstance(String instanceId, @Nullable String firstId) {
     CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
-    return store.getOrphans().recordInstance(instanceId)
+    return store.getOrphans().recordInstance(instanceId, firstId)
         ? store.commitAfter(done, unused -> {})
         : done;
   }

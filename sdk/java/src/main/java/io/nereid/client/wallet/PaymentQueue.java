@@ -271,13 +271,24 @@ final class PaymentQueue implements Pipeline.Listener {
       result = PaymentResult.ofUnknown(call.payment, ORPHAN_MESSAGE);
     } else if (store.getOrphans().mayHaveLostTransfers()
         && !call.terms.isNewReference()
-        && !Objects.requireNonNull(abandonment.reason()).excludesEarlierTransfers()) {
+        && !excludesEarlierTransfers(abandonment.reason())) {
       result =
           PaymentResult.ofUnknown(
               call.payment,
               LOST_TRANSFER_MESSAGE + "; this call failed because " + abandonment.message());
     }
     pipeline.report(call, result);
+  }
+
+  /**
+   * Returns whether the zone would also refuse an earlier transfer of the reference, whatever its
+   * amount. {@code CHANNEL_EXITING} does not show that: the ledger has an exit before the zone
+   * does.
+   */
+  private boolean excludesEarlierTransfers(@Nullable AbandonReason reason) {
+    return reason == AbandonReason.RECIPIENT_ZONE_SEALED
+        || (reason == AbandonReason.INSUFFICIENT_FUNDS
+            && pipeline.getSpendableTotals().computeBalance().signum() == 0);
   }
 
   private boolean attachToEarlierTransfer(PaymentCall call) {

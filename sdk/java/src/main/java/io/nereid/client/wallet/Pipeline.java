@@ -334,8 +334,11 @@ final class Pipeline {
       TrackedTransfer next = unconfirmed.firstEntry().getValue();
       if (next.record != null) {
         store.confirmState(next.record.state());
-        // It took the sequence that any transfer of a lost store depends on.
-        store.getOrphans().excludeLostTransfers();
+        // It took the sequence that any transfer of a lost store depends on, unless that store
+        // signed it too.
+        if (!next.wasOrphan()) {
+          store.getOrphans().excludeLostTransfers();
+        }
         if (next.getSequence() == 1) {
           listener.onFirstPayment();
         }

@@ -58,6 +58,10 @@ final class TrackedTransfer {
     }
   }
 
+  boolean wasOrphan() {
+    return wasOrphan;
+  }
+
   boolean mayBeSent() {
     return wasOrphan || (handle != null && handle.mayBeSent());
   }

@@ -4,19 +4,29 @@ import static io.nereid.client.TestWallet.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.TestWallet;
+import io.nereid.client.Wallet;
+import io.nereid.client.WalletDirectory;
+import io.nereid.client.store.KeyFile;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost store's last transfer can reach the zone after the wallet has been restored. */
@@ -57,6 +67,79 @@ class RestoreTest {
   }
 
   @Test
+  void copyOfAStoreThatWasNeverOpenedWaitsForLostTransfers(@TempDir Path directory)
+      throws IOException {
+    Path original = directory.resolve("original");
+    Path copy = directory.resolve("copy");
+    WalletDirectory.create(
+        original,
+        new ClientConfig(cluster.getGenesis(), cluster.getTopology(), ""),
+        KeyFile.create(
+            alice.getNetwork().getNetworkId(),
+            0,
+            alice.getSigner().key(),
+            null,
+            simulation.getRandom()));
+    try (Stream<Path> paths = Files.walk(original)) {
+      for (Path path : paths.toList()) {
+        Files.copy(
+            path, copy.resolve(original.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+
+    assertThat(lookUpRent(original)).isEqualTo(Status.ABANDONED);
+    assertThat(lookUpRent(copy)).isEqualTo(Status.UNKNOWN);
+  }
+
+  private Status lookUpRent(Path directory) {
+    try (Wallet wallet =
+        Wallet.open(
+            new WalletDirectory(directory), alice.getSigner(), unused -> alice.restoreFromKey())) {
+      return wallet.getPayment(shop.getAddress(), "rent").status();
+    }
+  }
+
+  /** The original may have pipelined further transfers on it. */
+  @Test
+  void repeatOfAStoredTransferDoesNotEndTheWaitOfACopy() {
+    alice.join(alice.getCore().recordStoreInstance("original", null));
+    alice.pay(shop, 1, "first");
+    delayRequestsOfAlice(Duration.ofSeconds(10));
+    Payment tea = new Payment(shop.getAddress(), 1, "tea");
+    assertThat(alice.join(alice.getCore().pay(tea, Duration.ofMillis(300))).status())
+        .isEqualTo(Status.UNKNOWN);
+    delayRequestsOfAlice(Duration.ofMillis(1));
+    alice.getHost().restart();
+    alice.join(alice.getCore().recordStoreInstance("copy", null));
+
+    assertThat(alice.pay(shop, 1, "tea").status()).isEqualTo(Status.FINAL);
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void largerAmountIsNotAbandonedWhileASmallerOneIsInFlight() {
+    alice.pay(shop, 1, "first");
+    delayRequestsOfAlice(Duration.ofSeconds(3));
+    alice.startPayment(shop, 70, "rent");
+    simulation.runFor(Duration.ofMillis(100));
+    alice.getHost().pause();
+
+    Status status = restoreWallet().pay(shop, 5_000, "rent").status();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(shop.getBalance()).isEqualTo(71);
+    assertThat(status).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void emptyChannelExcludesTheLostTransfers() {
+    alice.pay(shop, 1_000, "everything");
+
+    assertThat(restoreWallet().pay(shop, 1, "tea").reason())
+        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+  }
+
+  @Test
   void expiredInvoiceIsNotAbandonedWhileItsPaymentIsInFlight() {
     alice.pay(shop, 1, "first");
     Invoice invoice =
@@ -86,11 +169,12 @@ class RestoreTest {
     cluster.listReplicas(1).forEach(Host::crash);
     simulation.runFor(Duration.ofSeconds(10));
 
-    assertThat(restored.pay(shop, 5_000, "car").reason())
-        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+    assertThat(restored.pay(shop, 5_000, "car").message()).contains("the balance is too low");
     assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.UNKNOWN);
     simulation.runFor(Duration.ofSeconds(31));
     assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.ABANDONED);
+    assertThat(restored.pay(shop, 5_000, "car").reason())
+        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
   }
 
   @Test
