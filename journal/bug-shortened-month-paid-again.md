@@ -6,9 +6,10 @@
 
 **Cause.** Two references of a word and a number were no dates unless one word began the other, so that `PAY-1` and `PAY-2001` stay distinct. The table also lacked Windows' German `Mrz`.
 
-**Fix.** If only one number has four digits, they are dates when the separators differ, or when a word is a month in one of 27 common languages.
+**Fix.** If only one number has four digits, they are dates when the separators differ, or when a word is a month in one of 27 common languages. A model-run tester of that fix found
+`März 27` as `Mrz 27`, and `březen 2027` as `III.27`, so two such names are dates too, and the table has Roman numerals.
 
-**Test.** `NearDuplicatesTest.recognizesAMonthAndYearThatASpreadsheetHasAbbreviated`, and five rows of `recognizesRewrittenReferences`. No spreadsheet was run.
+**Test.** `NearDuplicatesTest.recognizesAMonthAndYearThatASpreadsheetHasAbbreviated`, and rows of `recognizesRewrittenReferences`. No spreadsheet was run.
 
 **Cost.** Running numbers whose label is such a month, as `PRO-1` and `PRO-2001` in Czech, are refused as near-duplicates. July in Kinyarwanda and September in Kirundi stay
 unrecognized, since [another language uses their names for different months](bug-different-months-refused.md).

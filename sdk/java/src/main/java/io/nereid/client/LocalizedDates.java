@@ -39,6 +39,8 @@ final class LocalizedDates {
   private static final String COMMON_LANGUAGES =
       "bg cs da de el en es et fi fr hr hu id it lt lv nb nl pl pt ro ru sk sl sr sv tr uk";
 
+  private static final String WINDOWS_GERMAN_MARCH = "mrz";
+
   private LocalizedDates() {}
 
   /**
@@ -89,7 +91,7 @@ final class LocalizedDates {
         }
       }
     }
-    return false;
+    return word.equals(WINDOWS_GERMAN_MARCH);
   }
 
   private static String findMonthName(String text) {

@@ -86,13 +86,18 @@ public final class NearDuplicates {
 
   /**
    * Many short words are a month in some language, so {@code PAY-1} and {@code ID-5} count as dates
-   * only beside a number, a full date, a longer or shorter form of the word, or a month and year in
-   * another notation.
+   * only beside a number, a full date, another name of that month, or a month and year in another
+   * notation.
    */
   private static boolean areLabelledNumbers(String first, String second) {
     Matcher a = LABELLED_NUMBER.matcher(foldText(first));
     Matcher b = LABELLED_NUMBER.matcher(foldText(second));
     if (!a.matches() || !b.matches()) {
+      return false;
+    }
+    if (!a.group(1).equals(b.group(1))
+        && LocalizedDates.isCommonMonthName(a.group(1))
+        && LocalizedDates.isCommonMonthName(b.group(1))) {
       return false;
     }
     boolean isYearShortened = (a.group(3).length() == 4) != (b.group(3).length() == 4);
