@@ -6,6 +6,7 @@ import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.ZoneOperator.KeyChange;
 import io.nereid.node.ClusterException;
 import io.nereid.protocol.api.ReplicaStatus;
+import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
@@ -16,6 +17,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.replica.ReplicaKey;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -179,7 +181,10 @@ public final class KeyReplacement {
             .findUnfinished()
             .filter(it -> head.getHeight() - it.ledgerHeight <= window && it.startsLog == startsLog)
             .filter(it -> !isRevocation || it.revocationKey != null);
-    Optional<Intent> registered = unfinished.filter(it -> isRegistered(it, account));
+    Optional<Intent> registered =
+        unfinished
+            .filter(it -> isRegistered(it, account))
+            .filter(_ -> request.change != KeyChange.REBUILD || !isLostAgain(zone, account));
     int generation = account.getGeneration() + (registered.isPresent() ? 0 : 1);
     DeploymentKeyStore keys =
         new DeploymentKeyStore(
@@ -207,6 +212,35 @@ public final class KeyReplacement {
         && intent.generation == account.getGeneration()
         && (intent.revocationKey == null
             || intent.revocationKey.equals(account.keys().getLast().key()));
+  }
+
+  /**
+   * Returns whether the zone has signed blocks with its newest key, and has no leader now. The
+   * change to that key has then finished, and only a further key can fence the lost disks.
+   */
+  private boolean isLostAgain(int zone, ZoneAccount account) {
+    long cutHeight = account.keys().getLast().cutHeight();
+    boolean hasSigned =
+        fetchStatuses(topology.getWatchtowers(zone), WatchtowerStatus.class).stream()
+            .map(status -> status.findZone(zone))
+            .anyMatch(
+                chain ->
+                    chain != null
+                        && chain.generation() == account.getGeneration()
+                        && chain.storedHeight() > cutHeight);
+    return hasSigned && !hasLeader(List.of(zone));
+  }
+
+  private boolean hasLeader(List<Integer> zones) {
+    List<NodeId> replicas =
+        zones.stream().flatMap(zone -> NodeId.listReplicas(zone).stream()).toList();
+    return fetchStatuses(replicas, ReplicaStatus.class).stream().anyMatch(ReplicaStatus::leader);
+  }
+
+  private <T> Collection<T> fetchStatuses(List<NodeId> nodes, Class<T> type) {
+    return connection
+        .await(() -> NodeProbes.fetchStatuses(connection.getNetwork(), nodes, type))
+        .values();
   }
 
   /** The zones that an interrupted rebuild left in the previous log follow to the newest one. */
@@ -258,12 +292,7 @@ public final class KeyReplacement {
       return;
     }
     List<Integer> group = topology.getGroup(step.keys.zone());
-    List<NodeId> replicas =
-        group.stream().flatMap(zone -> NodeId.listReplicas(zone).stream()).toList();
-    Map<NodeId, ReplicaStatus> statuses =
-        connection.await(
-            () -> NodeProbes.fetchStatuses(connection.getNetwork(), replicas, ReplicaStatus.class));
-    if (statuses.values().stream().noneMatch(ReplicaStatus::leader)) {
+    if (!hasLeader(group)) {
       throw new ClusterException(
           "the zones %s share a log, and none has a leader. No key was retired. Start their servers, or rebuild all these zones in one command."
               .formatted(group));
