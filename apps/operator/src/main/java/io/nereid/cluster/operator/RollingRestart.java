@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +50,28 @@ public final class RollingRestart {
   /** Returns the problems of the nodes that payments rely on while {@code process} is down. */
   public static List<Problem> listBlockers(
       Topology topology, NetworkHealth health, String process) {
-    return listPeerProblems(topology, health, process).stream()
+    return Stream.concat(
+            listPeerProblems(topology, health, process).stream(),
+            listLedgerBlockers(topology, health, process).stream())
         .filter(Problem::disqualifying)
         .toList();
+  }
+
+  /** A watchtower rejoins only with a fresh ledger head, so a working one must keep running. */
+  private static List<Problem> listLedgerBlockers(
+      Topology topology, NetworkHealth health, String process) {
+    List<NodeId> hosted = topology.listHostedNodes(process);
+    List<NodeId> failing =
+        health.problems().stream().filter(Problem::disqualifying).map(Problem::node).toList();
+    boolean hasWorkingWatchtower =
+        hosted.stream()
+            .anyMatch(node -> node.role() == NodeId.Role.WATCHTOWER && !failing.contains(node));
+    boolean isLedgerSilent =
+        health.nodes().stream()
+            .anyMatch(node -> node.name().equals(NodeId.LEDGER) && node.report() == null);
+    return hasWorkingWatchtower && isLedgerSilent && !hosted.contains(NodeId.LEDGER)
+        ? health.problems().stream().filter(it -> NodeId.LEDGER.equals(it.node())).toList()
+        : List.of();
   }
 
   /** Returns every problem of the nodes that share a quorum with {@code process}. */
