@@ -109,6 +109,7 @@ public final class GroupNode {
 
   private void onLedgerHead(LedgerHead head) {
     group.topology().requireZones(head);
+    group.registryStore().onLedgerHead(head);
     int logGeneration = group.keyring().refreshKeys(head);
     if (logGeneration > replica.getLogGeneration()) {
       replica.stop();

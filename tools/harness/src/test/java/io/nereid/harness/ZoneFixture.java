@@ -45,6 +45,10 @@ abstract class ZoneFixture {
     return ZoneOptions.DEFAULT;
   }
 
+  int getChallengeWindow() {
+    return WINDOW;
+  }
+
   int getGatewayCount() {
     return 0;
   }
@@ -80,7 +84,7 @@ abstract class ZoneFixture {
             .withWatchtowers(6)
             .withGateways(getGatewayCount())
             .withBlockIntervalMillis(250)
-            .withChallengeWindow(WINDOW),
+            .withChallengeWindow(getChallengeWindow()),
         getZoneOptions(),
         StoreOptions.DEFAULT);
   }

@@ -140,6 +140,7 @@ public final class Leader {
     if (head != null) {
       ledger.onHead(head);
     }
+    ledger.refreshRegistry();
   }
 
   /** Returns false if no more submissions fit; {@code reply} then fails as overloaded. */

@@ -23,6 +23,10 @@ final class LedgerFollower {
   private final ScopedLoop loop;
   private final Runnable onInput;
   private KeyRegistry registry;
+
+  /** The height of the head that {@link #registry} is from, or 0 for the genesis. */
+  private long registryHeight;
+
   private Int128 netDebitCap;
   private @Nullable LedgerHead head;
   private @Nullable SignedLedgerHeader newestHeader;
@@ -47,7 +51,7 @@ final class LedgerFollower {
 
   void onHead(LedgerHead newHead) {
     head = newHead;
-    registry = newHead.toRegistry();
+    refreshRegistry();
     ZoneAccount account = newHead.getZone(context.getZone());
     netDebitCap = account.bond();
     if (fetchedHeight == 0
@@ -70,6 +74,25 @@ final class LedgerFollower {
     }
   }
 
+  /** Adopts the group's newest keys, which come from another replica during a ledger outage. */
+  void refreshRegistry() {
+    LedgerHead confirmed = context.registryStore().getConfirmedHead();
+    if (confirmed != null && confirmed.getHeight() > registryHeight) {
+      boolean isFirst = registryHeight == 0;
+      registryHeight = confirmed.getHeight();
+      registry = confirmed.toRegistry();
+      adoptHeader(confirmed.signedHeader());
+      if (isFirst) {
+        onInput.run();
+      }
+    }
+  }
+
+  /** Returns false if the zone may have seen a key retired that {@link #getRegistry} accepts. */
+  boolean hasCurrentRegistry() {
+    return registryHeight > 0 || fetchedHeight == 0;
+  }
+
   KeyRegistry getRegistry() {
     return registry;
   }
@@ -84,7 +107,7 @@ final class LedgerFollower {
   }
 
   boolean isSealed(int zone) {
-    return head != null && head.isSealed(zone);
+    return isRegistered(zone) && registry.statuses().get(zone).sealed();
   }
 
   @Nullable SignedLedgerHeader getNewestHeader() {

@@ -262,6 +262,7 @@ final class Link {
   @Nullable DebitSegment peekArrival() {
     DebitSegment segment = debits.peek();
     return segment != null
+            && ledger.hasCurrentRegistry()
             && !state.isLinkClosed(peer)
             && segment.block().header().epoch() <= ledger.getNewestEpoch()
         ? segment
@@ -273,11 +274,11 @@ final class Link {
   }
 
   boolean hasConfirmations() {
-    return !confirmations.isEmpty();
+    return !confirmations.isEmpty() && ledger.hasCurrentRegistry();
   }
 
   @Nullable CreditSegment pollConfirmation() {
-    return confirmations.poll();
+    return hasConfirmations() ? confirmations.poll() : null;
   }
 
   void rejectArrival(DebitSegment segment) {

@@ -52,6 +52,7 @@ final class Links {
   }
 
   private void tickLinks() {
+    ledger.refreshRegistry();
     links.forEach(Link::tick);
     List<Integer> downLinks = listFailedLinks();
     if (!downLinks.equals(loggedDownLinks)) {

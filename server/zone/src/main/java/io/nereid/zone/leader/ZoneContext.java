@@ -21,6 +21,7 @@ public record ZoneContext(
     Topology topology,
     ZoneOptions options,
     LedgerClient ledger,
+    RegistryStore registryStore,
     WatchtowerClient watchtowers,
     ZoneMetrics metrics,
     Map<Integer, NodeId> peerLeaders,

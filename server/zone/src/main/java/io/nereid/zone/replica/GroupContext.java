@@ -10,6 +10,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.LabeledMetrics;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.RegistryStore;
 import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
@@ -29,6 +30,7 @@ public record GroupContext(
     Topology topology,
     ZoneOptions options,
     LedgerClient ledger,
+    RegistryStore registryStore,
     Keyring keyring,
     ServerLatency server,
     List<ZoneContext> zones) {
@@ -42,6 +44,7 @@ public record GroupContext(
       ServerLatency server) {
     List<Integer> zones = topology.getGroup(env.network().getLocalNode().zone());
     LedgerClient ledger = new LedgerClient(env, genesis);
+    RegistryStore registryStore = new RegistryStore(env, genesis);
     Map<Integer, NodeId> peerLeaders = new HashMap<>();
     Set<NodeId> gateways = new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY));
     ReleaseJournal journal = new ReleaseJournal(env, genesis.computeNetworkId(), topology);
@@ -56,6 +59,7 @@ public record GroupContext(
               topology,
               options,
               ledger,
+              registryStore,
               new WatchtowerClient(zoneEnv, topology, journal),
               new ZoneMetrics(zoneEnv.metrics()),
               peerLeaders,
@@ -65,8 +69,9 @@ public record GroupContext(
     Map<Integer, WatchtowerClient> clients = new TreeMap<>();
     contexts.forEach(context -> clients.put(context.getZone(), context.watchtowers()));
     JournalBackfill.start(env.loop(), journal, clients, ledger::getHead);
-    Keyring keyring = new Keyring(genesis, zones, keys);
-    return new GroupContext(env, genesis, topology, options, ledger, keyring, server, contexts);
+    Keyring keyring = new Keyring(genesis, registryStore.getHead(), zones, keys);
+    return new GroupContext(
+        env, genesis, topology, options, ledger, registryStore, keyring, server, contexts);
   }
 
   public int getFirstZone() {

@@ -27,10 +27,10 @@ public final class Keyring {
 
   private KeyRegistry registry;
 
-  Keyring(Genesis genesis, List<Integer> zones, ZoneKeys source) {
+  Keyring(Genesis genesis, @Nullable LedgerHead storedHead, List<Integer> zones, ZoneKeys source) {
     this.zones = zones;
     this.source = source;
-    registry = KeyRegistry.fromGenesis(genesis);
+    registry = storedHead == null ? KeyRegistry.fromGenesis(genesis) : storedHead.toRegistry();
   }
 
   /** Adopts the keys of {@code head}, and returns the newest log that a held one belongs to. */

@@ -30,7 +30,8 @@ public final class ReadinessProbe {
     this.loop = group.env().loop();
     this.currentReplica = currentReplica;
     ledgerTimeoutNanos = PERIOD.plusMillis(2L * group.genesis().blockIntervalMillis()).toNanos();
-    lastHeadNanos = loop.nanoTime();
+    // The ledger counts as unreachable until its first head.
+    lastHeadNanos = loop.nanoTime() - ledgerTimeoutNanos;
     probes = group.zones().stream().map(ZoneProbe::new).toList();
   }
 

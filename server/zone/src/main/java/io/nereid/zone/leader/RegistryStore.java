@@ -1,0 +1,140 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.net.Topic;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the ledger head with a group's newest key registry, so that no restart or election during a
+ * ledger outage makes a retired key valid again. Owned by the event loop.
+ */
+public final class RegistryStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RegistryStore.class);
+  private static final Topic<Message> TOPIC = Topic.of(52, Message.class);
+  private static final Codec<StoredHead> CODEC = Codec.of(StoredHead.class).withVersion(1);
+  private static final int MIN_PEER_VERSION = 3;
+  private static final Duration POLL_PERIOD = Duration.ofMillis(500);
+
+  /** Between the replicas of one group. */
+  sealed interface Message {}
+
+  /** Asks for the receiver's head, if it is above {@code knownHeight}. */
+  @Variant(1)
+  record FetchHead(long knownHeight) implements Message {}
+
+  @Variant(2)
+  record NewHead(LedgerHead head) implements Message {}
+
+  private record StoredHead(LedgerHead head) {}
+
+  private final Environment env;
+  private final Genesis genesis;
+  private final AtomicFile file;
+  private final List<NodeId> peers;
+  private final long ledgerTimeoutNanos;
+  private long lastLedgerHeadNanos;
+  private @Nullable LedgerHead head;
+
+  /** Whether the ledger or a peer has sent a head since the start. The file alone may be old. */
+  private boolean isConfirmed;
+
+  public RegistryStore(Environment env, Genesis genesis) {
+    this.env = env;
+    this.genesis = genesis;
+    NodeId localNode = env.network().getLocalNode();
+    peers =
+        NodeId.listReplicas(localNode.zone()).stream().filter(it -> !it.equals(localNode)).toList();
+    file =
+        new AtomicFile(
+            env.disk(),
+            "key-registry",
+            new FileIdentity(genesis.computeNetworkId(), "zone-" + localNode.zone()));
+    try {
+      head = file.read().map(CODEC::decode).map(StoredHead::head).orElse(null);
+    } catch (CorruptDataException e) {
+      LOG.warn("Ignored the corrupt key-registry file: {}", e.getMessage());
+    }
+    ledgerTimeoutNanos = POLL_PERIOD.plusMillis(2L * genesis.blockIntervalMillis()).toNanos();
+    env.network().subscribe(TOPIC, this::onMessage);
+    lastLedgerHeadNanos = env.loop().nanoTime() - ledgerTimeoutNanos;
+    env.loop().scheduleRepeating(POLL_PERIOD, this::pollPeers);
+  }
+
+  /** Returns the newest known head, which may come from the file alone. */
+  public @Nullable LedgerHead getHead() {
+    return head;
+  }
+
+  /** Returns null until the ledger or a peer has sent a head to this process. */
+  @Nullable LedgerHead getConfirmedHead() {
+    return isConfirmed ? head : null;
+  }
+
+  /** Must precede every use of the keys in {@code newHead}. */
+  public void onLedgerHead(LedgerHead newHead) {
+    lastLedgerHeadNanos = env.loop().nanoTime();
+    adoptHead(newHead);
+  }
+
+  private void adoptHead(LedgerHead newHead) {
+    isConfirmed = true;
+    LedgerHead prior = head;
+    if (prior != null && newHead.getHeight() <= prior.getHeight()) {
+      return;
+    }
+    if (prior == null || !prior.toRegistry().equals(newHead.toRegistry())) {
+      file.write(CODEC.encode(new StoredHead(newHead)));
+      if (prior != null) {
+        sendToPeers(new NewHead(newHead));
+      }
+    }
+    head = newHead;
+  }
+
+  private void pollPeers() {
+    if (env.loop().nanoTime() - lastLedgerHeadNanos >= ledgerTimeoutNanos) {
+      LedgerHead confirmed = getConfirmedHead();
+      sendToPeers(new FetchHead(confirmed == null ? 0 : confirmed.getHeight()));
+    }
+  }
+
+  private void sendToPeers(Message message) {
+    peers.stream()
+        .filter(peer -> env.network().getPeerVersion(peer) >= MIN_PEER_VERSION)
+        .forEach(peer -> env.network().send(peer, TOPIC, message));
+  }
+
+  private void onMessage(NodeId sender, Message message) {
+    if (!peers.contains(sender)) {
+      return;
+    }
+    switch (message) {
+      case FetchHead(long knownHeight) -> {
+        if (head != null && head.getHeight() > knownHeight) {
+          env.network().send(sender, TOPIC, new NewHead(head));
+        }
+      }
+      case NewHead(LedgerHead newHead) -> {
+        try {
+          newHead.verify(genesis);
+          adoptHead(newHead);
+        } catch (VerificationException e) {
+          LOG.warn("Dropped a ledger head from {}: {}", sender, e.getMessage());
+        }
+      }
+    }
+  }
+}

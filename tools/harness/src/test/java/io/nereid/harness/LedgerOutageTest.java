@@ -1,0 +1,162 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Leaves;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.merkle.MerkleTree;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.DiskImage;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import io.nereid.zone.leader.LinkUpdate;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Nodes restart while the ledger is down. Each test ends before the watchtowers' leases do. */
+class LedgerOutageTest extends ZoneFixture {
+  /** What the replicas of zone 1 have stored about the replacement of zone 0's key. */
+  enum StoredKeys {
+    ALL_CURRENT,
+    ONLY_ONE_CURRENT,
+    ONLY_ONE_PRESENT,
+    NONE
+  }
+
+  private static final String REGISTRY_PATH = "/key-registry";
+
+  private final Host ledgerHost = simulation.getHost(NodeId.LEDGER);
+  private final List<Host> recipientReplicas = cluster.listReplicas(1);
+
+  @Override
+  int getChallengeWindow() {
+    return 400;
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void restartedReplicasCreditAZoneWhoseKeyWasReplaced(StoredKeys storedKeys) {
+    restartRecipientAfterKeyReplacement(storedKeys);
+
+    for (int index = 1; index <= 3; index++) {
+      assertThat(submitUnverified(carol, 10)).isInstanceOf(Outcome.Final.class);
+      assertThat(carol.readBalance()).isEqualTo(10L * index);
+      waitForLeader(1).restart();
+      simulation.runFor(Duration.ofSeconds(4));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restartedReplicasCreditNothingThatARetiredKeySigned(StoredKeys storedKeys) {
+    restartRecipientAfterKeyReplacement(storedKeys);
+
+    SignedTransfer transfer = SignedTransfer.sign(bob.sign(carol, 5_000).terms(), bob.key);
+    MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {Leaves.hashDebit(transfer.id(), 1)});
+    long height = sentBlocks.lastKey() + 1;
+    Hash networkId = transfer.terms().networkId();
+    BlockHeader header =
+        new BlockHeader(networkId, 0, 0, height, Hash.ZERO, 0, 0, 0, 1, tree.getRoot(), Hash.ZERO);
+    DebitSegment segment =
+        new DebitSegment(
+            header.sign(cluster.getZoneKey(0, 0)), tree.prove(List.of(0)), 1, List.of(transfer));
+    waitForLeader(0)
+        .getEnvironment()
+        .network()
+        .send(
+            cluster.waitForLeader(1),
+            LinkUpdate.TOPIC,
+            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.findStatus(cluster.waitForLeader(1)).orElseThrow().titlesTotal())
+        .hasToString("0");
+  }
+
+  @Test
+  void replicasWithoutStoredKeysResumeWithTheLedger() {
+    restartRecipientAfterKeyReplacement(StoredKeys.NONE);
+    ledgerHost.start();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    pay(alice, carol, 10);
+  }
+
+  @Test
+  void aRestartedFollowerDoesNotTakeOver() {
+    // A follower must report readiness for 2 s, which needs a ledger timeout above that.
+    SimulatedCluster slow =
+        new SimulatedCluster(
+            new Simulation(1), SimulatedCluster.Options.ofZones(1).withBlockIntervalMillis(2_000));
+    NodeId leader = slow.waitForLeader(0);
+    slow.getSimulation().getHost(NodeId.LEDGER).crash();
+    slow.getSimulation().runFor(Duration.ofSeconds(10));
+
+    slow.listReplicas(0).get((leader.index() + 1) % 3).restart();
+    slow.getSimulation().runFor(Duration.ofSeconds(8));
+
+    assertThat(slow.waitForLeader(0)).isEqualTo(leader);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-restarted-watchtower-needs-ledger.md",
+      withExceptions = AssertionError.class)
+  void paymentsContinueAfterTwoWatchtowersRestartInTurn() {
+    pay(alice, bob, 1);
+    Submission submission = alice.sign(bob, 1);
+    ledgerHost.crash();
+    for (Host watchtower : watchtowers.subList(0, 2)) {
+      watchtower.restart();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+
+    CompletableFuture<HttpResponse> result = alice.send(cluster.waitForLeader(0), submission);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(result)
+        .isCompletedWithValueMatching(
+            response ->
+                response.status() == 200
+                    && response.decodeJson(Outcome.class) instanceof Outcome.Final);
+  }
+
+  /** {@link Account#submit} needs the ledger for its keys. */
+  private Outcome submitUnverified(Account recipient, long amount) {
+    return cluster
+        .await(alice.sendBatch(cluster.waitForLeader(0), List.of(alice.sign(recipient, amount))))
+        .getFirst();
+  }
+
+  private void restartRecipientAfterKeyReplacement(StoredKeys storedKeys) {
+    ledger.runForBlocks(2);
+    List<DiskImage> images =
+        recipientReplicas.stream().map(host -> host.getDrive().copyImage()).toList();
+    rebuildZone();
+    pay(alice, bob, 1);
+    ledgerHost.crash();
+    recipientReplicas.forEach(Host::crash);
+    for (int index = storedKeys == StoredKeys.NONE ? 0 : 1; index < 3; index++) {
+      Host host = recipientReplicas.get(index);
+      if (storedKeys != StoredKeys.ALL_CURRENT
+          && host.getDrive().listPaths().contains(REGISTRY_PATH)) {
+        host.getDrive().deleteFile(REGISTRY_PATH);
+        if (storedKeys == StoredKeys.ONLY_ONE_CURRENT) {
+          host.getDrive().writeFile(REGISTRY_PATH, images.get(index).files().get(REGISTRY_PATH));
+        }
+      }
+    }
+    recipientReplicas.forEach(Host::start);
+    simulation.runFor(Duration.ofSeconds(4));
+  }
+}
