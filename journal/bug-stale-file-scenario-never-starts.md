@@ -9,3 +9,6 @@
 **Test.** The scenario itself. `FileFaultTest.everyKindOfFileIsListed` pins the same names.
 
 **Cost.** None.
+
+**Open.** Its first run since (`--rate 300 --seed 839201`, on 6 cores of a machine with a load average of 60 to 110) passed 76 faults with no violation of P1 to P5. After the pass of partly old files on the stopped node,
+the watchtower did not serve a merchant's 63,515 credits within 120 s. Its logs were not kept, so a slow rebuild of the index cannot be told from one that had stopped. Repeat it with `--data-dir` on an idle machine.

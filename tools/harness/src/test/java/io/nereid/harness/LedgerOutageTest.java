@@ -131,6 +131,23 @@ class LedgerOutageTest extends ZoneFixture {
                     && response.decodeJson(Outcome.class) instanceof Outcome.Final);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-empty-replica-needs-ledger.md",
+      withExceptions = AssertionError.class)
+  void emptyReplicaOfAZoneWhoseKeyWasReplacedRejoins() {
+    rebuildZone();
+    pay(alice, bob, 1);
+    ledgerHost.crash();
+    Host follower = cluster.listReplicas(0).get((cluster.waitForLeader(0).index() + 1) % 3);
+    follower.crash();
+    follower.getDrive().listPaths().forEach(follower.getDrive()::deleteFile);
+    follower.start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(follower.getMetrics().getValue("nereid_raft_caught_up")).isOne();
+  }
+
   /** {@link Account#submit} needs the ledger for its keys. */
   private Outcome submitUnverified(Account recipient, long amount) {
     return cluster
