@@ -34,18 +34,22 @@ Both took about 2,420 µs a payment. The figures in docs/performance.md follow a
 | Both SDKs' stores | 3 | 2 |
 | An evidence file that lists debits | 2 | 1 |
 | The merchant's database | 2 | 1 |
+| A watchtower's index manifest | 4, after one read of its whole history | Earlier |
+
+New files are the ledger's `transfers/` and page file, and a replica's `key-registry` and record in `/dev/shm`. Replicas of different groups now exchange heartbeats.
 
 The zones' rules have version 3, for a [collision-resistant digest](bug-state-digest-forgeable.md). The audit proof's version is unchanged.
 
 ## Availability
 
 - A key pays from one channel at a time, and a channel's first payment writes a flag and searches the other zones twice. Two that start together can both be refused until one exits.
-- If a zone is lost with its watchtowers, a restored key waits for that zone's fallback instead of its seal. The simulation accepts `not_sent` from such a wallet until then. Every signed payment keeps the bound of 30 s.
+- If a zone is lost with its watchtowers, a restored key, and any channel's first payment, waits for that zone's fallback instead of its seal. The simulation accepts `not_sent` from such a wallet until then. Every signed payment keeps the bound of 30 s.
 - An exit in a fallback waits until the other zones have scanned their links once, and a stale one for a further scan, for at most `F + W` blocks.
 - A payment to a zone that has credited nothing for 10 s is refused with `link_down`.
 - The ledger refuses deposits that would open more than `max_channels` channels in a zone.
 - The merchant server pays nothing after a start until its zone answers.
-- A lookup of an unpaid reference is `unknown` for 40 s after a restore.
+- A lookup of an unpaid reference is `unknown` for 40 s after a restore or a copy of the store, and so is a payment above the balance.
+- While the ledger is down, credit streams and statements wait at a deposit that may be a delivered payment.
 - After a restore of the merchant's database, its queued payments need a retry.
 - Once its state exceeds half of its heap, the ledger reads and writes a page file on its event loop.
 - Each group replica copies up to 1 GiB of blocks once, and keeps them.
