@@ -1,12 +1,16 @@
-# A right passphrase was rejected once
+# The merchant server rejected a right passphrase
 
-**Found by** a CI run of the commit b77af18a, in `examples/shop/shop.test.js`. Open and unexplained.
+**Found by** a CI run of the commit b77af18a, in `examples/shop/shop.test.js`.
 
 **Symptom.** `merchant serve` exited with "the passphrase is wrong, or its key file is corrupt", seconds after `wallet create` had written that file with the same `NEREID_PASSPHRASE`.
-The test passed in one earlier and one later run of nearly the same code. The key file was not examined.
 
-**Cause.** Unknown. `KeyFile` and `Argon2id` are unchanged since dceecdca. The command starts `Ed25519.startBatchWarmUp` before it unlocks the key, and that JVM ran without its optimizing compiler.
+**Cause.** That test's passphrase has non-ASCII letters. The launcher replaced an ASCII locale with `C.UTF-8` only for the client commands, so `merchant` decoded the variable as ASCII.
+A service manager or cron starts programs in such a locale. The failed run's locale was not recorded, but `LC_ALL=C` gives the same error. No key file was damaged.
 
-**Next.** Create and unlock wallets in a loop with the test's JVM options, and keep a file that fails. If the error is in the encryption, that key is lost, so `wallet create` should unlock the file that it has written.
+**Wrong guess.** A rare fault in Argon2id or the cipher, since the test passed when it was run again from a shell.
 
-**Test.** None reproduces it.
+**Fix.** The launcher replaces an ASCII locale for every command.
+
+**Test.** `LostZoneJourneyIT` starts `merchant serve` with `LC_ALL=C`. Without the fix it fails with that message.
+
+**Cost.** One call of `locale` at each start.

@@ -30,6 +30,9 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
     String payRent = "pay -w old " + shop + " 10 -r \"$(printf 'Miete-M\\303\\244rz')\"";
     runWallet(0, payRent);
     assertThat(runInLocale("C", 0, payRent)).contains("paid earlier");
+    Run merchant = startInLocale("C", "merchant serve -w shop --port 0");
+    merchant.waitUntilPrinted("Merchant API");
+    merchant.process().destroyForcibly().waitFor();
 
     NodeId.listReplicas(0).forEach(replica -> nodes.get(replica).process().destroyForcibly());
     runWallet(0, "exit -w old --yes");
@@ -80,10 +83,13 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
 
   private String runInLocale(String locale, int expectedExitCode, String arguments)
       throws Exception {
+    return startInLocale(locale, "wallet " + arguments).waitForOutput(expectedExitCode);
+  }
+
+  private Run startInLocale(String locale, String arguments) throws Exception {
     return startProcess(
-            "sh -c",
-            "LC_ALL=%s NEREID_CLUSTER=deployment/client.json NEREID_PASSPHRASE=\"$(printf 'geh\\303\\251im')\" ./nereid wallet %s"
-                .formatted(locale, arguments))
-        .waitForOutput(expectedExitCode);
+        "sh -c",
+        "exec env LC_ALL=%s NEREID_CLUSTER=deployment/client.json NEREID_PASSPHRASE=\"$(printf 'geh\\303\\251im')\" ./nereid %s"
+            .formatted(locale, arguments));
   }
 }
