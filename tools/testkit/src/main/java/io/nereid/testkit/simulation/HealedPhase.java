@@ -68,6 +68,9 @@ final class HealedPhase {
   /** The wallets that had reported no signed payment at the heal. */
   private final List<HonestWallet> walletsWithoutPayment;
 
+  /** When each of them first reported one, counted from the heal. */
+  private final Map<HonestWallet, Duration> firstPaymentTimes = new HashMap<>();
+
   HealedPhase(
       RunContext context,
       Wallets wallets,
@@ -257,6 +260,9 @@ final class HealedPhase {
       if (wallets.isExiting(wallet.getAddress().zone())) {
         continue;
       }
+      if (hasPaid(wallet)) {
+        firstPaymentTimes.putIfAbsent(wallet, getTimeSinceHeal());
+      }
       Duration unsentDeadline = getUnsentDeadline(wallet);
       for (Payment payment : wallet.getOpenPayments()) {
         int zone = payment.recipient().zone();
@@ -282,16 +288,22 @@ final class HealedPhase {
    */
   private Duration getUnsentDeadline(HonestWallet wallet) {
     Duration deadline = PROGRESS_BOUND;
-    boolean needsEveryZone =
-        wallet.hasLostStore() || wallet.isExiting() || walletsWithoutPayment.contains(wallet);
-    for (int zone = 0; zone < context.getZoneCount() && needsEveryZone; zone++) {
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
       if (context.checker().isHistoryLost(zone)) {
         deadline =
             Collections.max(
                 List.of(deadline, deliveryDeadlines.getOrDefault(zone, getSettlementDeadline())));
       }
     }
-    return deadline;
+    if (wallet.hasLostStore() || wallet.isExiting()) {
+      return deadline;
+    } else if (!walletsWithoutPayment.contains(wallet)) {
+      return PROGRESS_BOUND;
+    }
+    Duration afterFirstPayment =
+        firstPaymentTimes.getOrDefault(wallet, deadline).plus(DELIVERY_BOUND);
+    return Collections.max(
+        List.of(PROGRESS_BOUND, Collections.min(List.of(afterFirstPayment, deadline))));
   }
 
   /** A payment that was rightly not sent until late needs a moment for its verdict. */
