@@ -53,12 +53,21 @@ final class ChannelSearch {
     return store.getLatestSequence() > 0 && !isOwnChannelClosed();
   }
 
+  /**
+   * Returns whether the zone has signed, or may still sign, a first transfer that followed this
+   * store's flag and search. Its call may have ended.
+   */
+  boolean hasStartedPaying() {
+    return store.getZoneSearch().isFirstTransferSigned()
+        && (store.getLatestSequence() > 0
+            || store.getSignedSequence() > 0
+            || !store.getOrphans().listAll().isEmpty());
+  }
+
   boolean needsSearch() {
-    boolean isFirstPaymentInFlight =
-        store.getLatestSequence() == 0 && store.getSignedSequence() > 0;
     return !store.hasSearchedZones()
         || isOwnChannelClosed()
-        || !(store.getZoneSearch().isFinal() || isFirstPaymentInFlight);
+        || !(store.getZoneSearch().isFinal() || hasStartedPaying());
   }
 
   CompletableFuture<Void> searchIfNeeded(Deadline deadline) {

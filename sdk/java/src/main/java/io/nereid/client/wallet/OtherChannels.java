@@ -79,7 +79,8 @@ final class OtherChannels {
   boolean needsSearchAfterFlag() {
     return store.getSignedSequence() == 0
         && store.getLatestSequence() == 0
-        && !hasSearchedAfterFlag;
+        && !hasSearchedAfterFlag
+        && !search.hasStartedPaying();
   }
 
   CompletableFuture<Void> setOwnFlag(Duration timeout) {

@@ -196,6 +196,9 @@ final class Pipeline {
             Math.min(clock.getTimeMillis() + LIFETIME_MILLIS, call.terms.maxExpiry()),
             call.terms.signedReference(),
             opening);
+    if (terms.sequence() == 1) {
+      store.getZoneSearch().markFirstTransferSigned();
+    }
     append(
         call,
         new TrackedTransfer(new Submission(SignedTransfer.sign(terms, owner.key()), opening)));
