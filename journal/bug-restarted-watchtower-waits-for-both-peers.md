@@ -1,21 +1,24 @@
-# A zone stopped if a watchtower and two replicas restarted while another watchtower was lost
+# A zone stops if a watchtower and two replicas restart while another watchtower is lost (partly open)
 
 Found by a model-run review of the code.
 
-**Symptom.** No leader signed until the lost watchtower was replaced, and an exit could seal the zone meanwhile. Watchtowers that restarted during an outage of their zone also
-served only stale reads, even if they restarted one at a time.
+**Symptom.** No leader signs until the lost watchtower is replaced, and an exit can seal the zone meanwhile. Watchtowers that restarted during an outage of their zone also
+served only stale reads.
 
-**Cause.** A restarted watchtower recovers from a signing leader or from both peers (`ZoneRecovery`). A new leader needed two recovered watchtowers or two replicas that
-had not restarted (`ContinuityCheck`). And only a leader could make a watchtower a read witness.
+**Cause.** A restarted watchtower recovers from a signing leader or from both peers (`ZoneRecovery`). A new leader needs two recovered watchtowers or two replicas that
+have not restarted (`ContinuityCheck`). And only a leader could make a watchtower a read witness.
 
-**Fix.** Neither half trusts a watchtower's disk.
+**Fixed: reads after restarts in turn.** A recovered watchtower becomes a read witness once it reaches the heads of both peers, if both are read witnesses. Every released block is on one of them.
+The query already existed, so dceecdca answers it too. A watchtower that no leader confirms queries its peers until they do. `RestartsInOutageTest` shows it, and that restored disks are still refused.
 
-- A replica that [resumes from its record](startup-guard.md#a-crash-while-another-replica-is-down) has forgotten no promise, so it stays continuous. The leader signs, and the watchtower recovers from it as before.
-- A recovered watchtower becomes a read witness once it reaches the heads of both peers, if both are read witnesses. Every released block is on one of them. The query already existed, so dceecdca answers it too.
+**Open.** The zone still stops. And while it has no leader, reads stay stale if two watchtowers restart at once, or one while another is down.
 
-**Rejected: a record in the watchtower's tmpfs that one peer confirms.** Unlike a replica, a watchtower can join without one of its peers noticing. W crashes on host X. It starts on Y while P is cut off,
-recovers from the leader, and releases a block with Q. Then it returns to X while Q is down. P still confirms X's record, and the two serve reads that lack a final payment, with only one old disk.
+**Attempts.**
 
-**Tests.** `DoubleFaultTest` and `RestartsInOutageTest`, each with a case in which restored disks must still be refused.
+- A replica stayed continuous across a restart by its record in tmpfs. That record [can be outdated](bug-restart-record-loses-commits.md), and was reverted.
+- A record in the watchtower's tmpfs that one peer confirms. W crashes on host X. It starts on Y while P is cut off, recovers from the leader, and releases a block with Q.
+  Then it returns to X while Q is down. P still confirms X's record, and the two serve reads that lack a final payment, with only one old disk.
+- Counting a restarted watchtower's head unconditionally allows a double spend after a rollback.
 
-**Cost.** A watchtower that no leader confirms queries its peers until they do. Some [restarts still wait](bug-unproven-disks-wait-for-both-peers.md).
+**Tests**, expected to fail: `DoubleFaultTest.zoneResumesAfterRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost`,
+`zoneResumesAfterCrashesOfAllReplicasAndAWatchtowerWhileAnotherIsLost`, and `RestartsInOutageTest.serveCurrentReadsAfterTwoRestartAtOnce`.

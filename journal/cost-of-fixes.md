@@ -36,7 +36,7 @@ Both took about 2,420 µs a payment. The figures in docs/performance.md follow a
 | The merchant's database | 2 | 1 |
 | A watchtower's index manifest | 4, after one read of its whole history | Earlier |
 
-New files are the ledger's `transfers/` and page file, and a replica's `key-registry` and record in `/dev/shm`. Replicas of different groups now exchange heartbeats.
+New files are the ledger's `transfers/` and page file, and a replica's `key-registry`. Replicas of different groups now exchange heartbeats.
 
 The zones' rules have version 3, for a [collision-resistant digest](bug-state-digest-forgeable.md). The audit proof's version is unchanged.
 

@@ -15,7 +15,7 @@ libraries lost acknowledged entries this way.
 | Rejoin under a new name | Not built: it needs a membership change, and the operator must know that the disk is old. |
 | Probe both peers after every start | Chosen. 0 of 50,000 schedules fail. |
 
-The price is availability: a replica that loses power while another is down waits for it. A new cluster needs all three replicas.
+The price is availability: a replica that crashes while another is down waits for it. A new cluster needs all three replicas.
 
 ## Rules
 
@@ -88,56 +88,11 @@ the last sender after 200 ms. If that peer then crashes, the next start still wa
 
 ## A crash while another replica is down
 
-A killed process cannot announce its bound, so it keeps it in tmpfs as it goes (`RestartRecord`): the term, the synced position, and its session token for each peer.
-
-1. The record is written after each sync, before the messages that waited for it. A replica that has joined but may still lack earlier promises has none.
-2. A start ignores a record that its disk is behind. Otherwise it probes with the recorded tokens.
-3. A peer confirms a token that it still accepts. A probe of a new incarnation with any other token invalidates it, and so does the new incarnation's first message.
-4. A clean shutdown first removes the token of the peer that it does not tell.
-5. A peer that has seen an incarnation both before and after another one confirms no successor of it.
-
-**Why it is safe.** A process joins in one of three ways: with both replies, with an announced shutdown, or with a confirmed record. Suppose that peer B confirms the record on host X, and take the
-first process that joined after its last write. It did not use that record, or it would have written it. With both replies, it has invalidated B's token. The shutdown that it could use is the
-writer's, and went to B by rule 4. Any other shutdown or record was invalidated when the first process of X's record joined, by the same argument. So no such process exists, and the record
-bounds every promise. Tokens are random and live only in the peer's memory, so a delayed probe or a restart of the peer can only invalidate one. The argument uses no disk and no clock. It assumes that each process has ended before the next one joins.
-
-| Fault | Result |
-| --- | --- |
-| An old, empty or corrupt disk, without a reboot | It is behind the record, so the replica waits |
-| A reboot, a restored disk image, a copied data directory, another host or container | There is no record. The probes invalidate the old one |
-| A return to the former host | Its tokens are invalid |
-| A copy of the tmpfs file is restored | The file holds its own change time, which a restore cannot set |
-| `/dev/shm` is missing, full, not a tmpfs, or the file is locked or another user's | The process has no record, like one on another host |
-| A peer or an interim process runs dceecdca | It confirms nothing and probes without a token |
-| Two processes with one identity | Rule 5, at each peer that sees the earlier one return. See below for a peer that does not |
-| A virtual machine resumes from a snapshot of its memory | A running process then has old promises in its heap, which no guard covered before either. If the process was stopped, its record is refused by each peer that a later process has sent a message. A peer that was cut off all that time confirms it. No rule can avoid that, if the same state may resume beside either peer |
-
-Rule 5 does not cover this schedule, found by reasoning. Process 1 is paused on X. Process 2 joins on Y and crashes. Process 1 resumes, and commits with A while B is cut off. Process 3 starts on Y
-while A is down, and B confirms its record, which lacks those commits. Before the record, the same happened if process 2 stopped cleanly and told B, or if process 1 resumed beside a lagging B.
-No rule at the peers closes it: if A has restarted, process 1 looks like one that must go on while B is down, and process 3 like one that crashed while A is down.
-
-This schedule and the last row are why the fault model now says that a replica must not return with old memory.
-
-`RestartSchedule` restarts one replica 40 times, by crash, power loss or clean shutdown, with a peer cut off, on a new or a former machine, with or without a record, and with a current, old or empty disk.
-0 of 2,000 seeds fail. Each rule was then removed:
-
-| Removed | Random seeds that fail, of 2,000 | A directed test fails |
-| --- | --- | --- |
-| The record is outside backups | 75 | CI runs this variant |
-| It is written after each sync (rule 1) | 12 | yes |
-| There is none before the replica has caught up (rule 1) | 110 | yes |
-| The disk must reach it (rule 2) | 134 | yes |
-| The peer compares the token (rule 3) | 111 | yes |
-| The first message invalidates the old token (rule 3) | 0 | yes |
-| A clean shutdown keeps one token (rule 4) | 93 | yes |
-| Overlapping incarnations (rule 5) | 0 | yes |
-| A replica that joins without its record erases it | 0 | no: its probes have already invalidated the tokens |
-
-The simulator runs one process for each name, so the test of rule 5 only injects a second one's probe.
+A record in tmpfs let such a replica join beside one peer. It lost commits, and [was reverted](bug-restart-record-loses-commits.md).
 
 ## A witness (not built)
 
-A replica that loses power while another is down still stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
+A replica that crashes while another is down still stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
 need three of four.
 
 Its cost was estimated from a profile of a zone server (48 zones, nine servers, 30,000 payments a second). A follower's loop takes 8.1% of the server's

@@ -36,10 +36,6 @@ class LocalClusterIT {
         attached.kill(killed);
       }
       assertThat(cluster.waitForLeader(0)).isNotEqualTo(killed);
-      NodeId survivor = cluster.waitForLeader(0);
-      cluster.kill(survivor);
-      cluster.start(survivor);
-      assertThat(cluster.waitForLeader(0)).isNotEqualTo(killed);
       cluster.start(killed);
       cluster.waitUntilReady();
 

@@ -7,7 +7,6 @@ import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
-import io.nereid.runtime.RestartMemory;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.LocalDisk;
@@ -104,11 +103,7 @@ final class HostedNode {
                 Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
 
     TopologyRoute.add(router, () -> signedTopology);
-    RestartMemory restartMemory =
-        self.name().role() == NodeId.Role.ZONE
-            ? TmpfsRestartMemory.openForNode(dataDirectory)
-            : RestartMemory.NONE;
-    Environment environment = new Environment(loop, network, disk, router, metrics, restartMemory);
+    Environment environment = new Environment(loop, network, disk, router, metrics);
     http =
         self.name().role() == NodeId.Role.GATEWAY
             ? new GatewayListeners(

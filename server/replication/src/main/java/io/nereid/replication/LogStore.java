@@ -34,7 +34,6 @@ final class LogStore {
   private final LongConsumer syncTimer;
   private final Consumer<String> onDamage;
   private final Consumer<String> onEntryLost;
-  private final Runnable onSynced;
   private final Deque<Long> flushStartNanos = new ArrayDeque<>();
   private final List<SnapshotFile> obsoleteSnapshots = new ArrayList<>();
   private final List<Runnable> tasksAfterReads = new ArrayList<>();
@@ -42,15 +41,13 @@ final class LogStore {
   private @Nullable SnapshotFile snapshot;
   private long commitIndex;
   private long durableIndex;
-  private LogPosition syncedPosition;
   private long truncationCount;
   private int activeReadCount;
   private boolean closed;
 
   /**
    * {@code onDamage} receives the cause of each background read that fails. {@code onEntryLost}
-   * does instead for an uncommitted entry that is not cached, which no snapshot can replace. {@code
-   * onSynced} precedes the callback of each {@link #flush}.
+   * does instead for an uncommitted entry that is not cached, which no snapshot can replace.
    */
   LogStore(
       EventLoop loop,
@@ -59,12 +56,10 @@ final class LogStore {
       int segmentBytes,
       LongConsumer syncTimer,
       Consumer<String> onDamage,
-      Consumer<String> onEntryLost,
-      Runnable onSynced) {
+      Consumer<String> onEntryLost) {
     RecoveredState state = RecoveredState.load(loop, disk, logId, segmentBytes);
     this.onDamage = onDamage;
     this.onEntryLost = onEntryLost;
-    this.onSynced = onSynced;
     this.loop = loop;
     this.disk = disk;
     this.syncTimer = syncTimer;
@@ -74,7 +69,6 @@ final class LogStore {
     this.snapshot = state.snapshot;
     this.commitIndex = state.commitIndex;
     this.durableIndex = entries.getLastIndex();
-    this.syncedPosition = entries.getLogPosition(durableIndex);
   }
 
   int getTerm() {
@@ -101,11 +95,6 @@ final class LogStore {
   /** Returns the index up to which the disk holds the same entries as memory. */
   long getDurableIndex() {
     return durableIndex;
-  }
-
-  /** Returns where the log ended at the start of the last completed {@link #flush}. */
-  LogPosition getSyncedPosition() {
-    return syncedPosition;
   }
 
   /** Returns the index that precedes the first retained entry. */
@@ -319,20 +308,18 @@ final class LogStore {
 
   /** Runs {@code callback} once every earlier change is durable, unless the store is closed. */
   void flush(Runnable callback) {
-    LogPosition last = getLastPosition();
+    long lastIndex = getLastIndex();
     long initialTruncationCount = truncationCount;
     long startNanos = loop.nanoTime();
     flushStartNanos.add(startNanos);
     records.flush(
         () -> {
           flushStartNanos.remove();
-          if (truncationCount == initialTruncationCount && last.index() > durableIndex) {
-            durableIndex = last.index();
+          if (truncationCount == initialTruncationCount && lastIndex > durableIndex) {
+            durableIndex = lastIndex;
             syncTimer.accept(loop.nanoTime() - startNanos);
           }
-          syncedPosition = last;
           if (!closed) {
-            onSynced.run();
             callback.run();
           }
         });

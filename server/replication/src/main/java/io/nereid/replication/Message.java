@@ -106,16 +106,6 @@ sealed interface Message {
   @Variant(16)
   record Withdrawal() implements Message {}
 
-  /**
-   * Replaces {@code reply} if the probe carried {@code priorToken}, the token of an earlier
-   * incarnation, and no incarnation without that token has probed the sender since. It needs the
-   * peer protocol's version {@link #PEER_VERSION}.
-   */
-  @Variant(17)
-  record Resumption(long priorToken, ProbeReply reply) implements Message {
-    static final int PEER_VERSION = 3;
-  }
-
   /** The digest of the state after the entry at {@code index}. */
   record Sample(long index, Hash digest) {}
 

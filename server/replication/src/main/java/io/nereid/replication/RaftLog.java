@@ -39,7 +39,6 @@ public final class RaftLog implements ReplicatedLog {
   private final LeaderTimeout leaderTimeout = new LeaderTimeout();
   private final LogStore store;
   private final StartupGuard guard;
-  private final RestartRecord restartRecord;
   private final PeerSessions sessions;
   private final Snapshotter snapshotter;
   private final SnapshotDownload download;
@@ -109,12 +108,10 @@ public final class RaftLog implements ReplicatedLog {
             policy.getSegmentBytes(),
             syncTimer.andThen(serviceTimes::recordSync),
             this::repairDamage,
-            this::discard,
-            this::updateRestartRecord);
+            this::discard);
     supportedVersion = machine.getSupportedVersion();
     guard = new StartupGuard(peers);
-    restartRecord = new RestartRecord(env.restartMemory(), logId, peers, store.getLastPosition());
-    sessions = new PeerSessions(env, peers, logId, supportedVersion, store, restartRecord, events);
+    sessions = new PeerSessions(env, peers, logId, supportedVersion, store, events);
     snapshotter = new Snapshotter(loop.getRandom(), policy, store, machine, this::getReplicators);
     download = new SnapshotDownload(loop.getRandom(), store, sessions, this::installSnapshot);
     applier = new Applier(loop, store, machine, snapshotter, comparison, this::discard);
@@ -238,37 +235,6 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public void setFlag(int flag) {
-    if (restartRecord.addFlag(flag)) {
-      updateRestartRecord();
-    }
-  }
-
-  @Override
-  public boolean hasFlag(int flag) {
-    return restartRecord.hasFlag(flag);
-  }
-
-  /**
-   * A replica promises only what it has synced, so the record is current if it follows each sync.
-   * While the disk may lack earlier promises, the log's end is no bound, and there is no record.
-   */
-  private void updateRestartRecord() {
-    if (election == null || stopped) {
-      return;
-    }
-    if (guard.isCaughtUp() || restartRecord.isResumed()) {
-      restartRecord.write(createBound(store.getSyncedPosition()), sessions.listLatestTokens());
-    } else {
-      restartRecord.erase();
-    }
-  }
-
-  private Message.Shutdown createBound(LogPosition last) {
-    return new Message.Shutdown(store.getTerm(), last, guard.getLowestVersion());
-  }
-
-  @Override
   public void setPreferredLeader(NodeId peer) {
     preferredLeader = peer;
   }
@@ -311,7 +277,9 @@ public final class RaftLog implements ReplicatedLog {
     peers.forEach(peer -> sessions.send(peer, new Message.Withdrawal()));
     ticker.cancel();
     if (guard.isCaughtUp()) {
-      sessions.announceShutdown(createBound(store.getLastPosition()), () -> finishShutdown(onDone));
+      sessions.announceShutdown(
+          new Message.Shutdown(store.getTerm(), store.getLastPosition(), guard.getLowestVersion()),
+          () -> finishShutdown(onDone));
     } else {
       sessions.stop();
       finishShutdown(onDone);
@@ -573,7 +541,6 @@ public final class RaftLog implements ReplicatedLog {
         && Math.min(index, durableIndex) >= store.getBaseIndex()
         && store.getPosition(index).term() == store.getTerm()) {
       guard.tryFinish(store.getPosition(durableIndex));
-      updateRestartRecord();
     }
   }
 
@@ -607,12 +574,7 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public void onProbeReply(NodeId peer, Message.ProbeReply reply, long confirmedToken) {
-      Message.Shutdown priorBound =
-          election == null ? restartRecord.tryResume(peer, confirmedToken) : null;
-      if (priorBound != null) {
-        guard.setOwnBound(priorBound);
-      }
+    public void onProbeReply(NodeId peer, Message.ProbeReply reply) {
       guard.recordReply(peer, reply);
       clock.recordReport(peer, reply.timeMillis());
       if (election == null && guard.hasBound()) {
@@ -620,12 +582,6 @@ public final class RaftLog implements ReplicatedLog {
         store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
         election = new Election(loop, localNode, peers, store, RaftLog.this::sendElectionMessage);
       }
-      updateRestartRecord();
-    }
-
-    @Override
-    public void onShutdownReceiverChosen() {
-      updateRestartRecord();
     }
 
     @Override

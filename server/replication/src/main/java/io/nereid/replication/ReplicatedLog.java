@@ -91,14 +91,6 @@ public interface ReplicatedLog {
    */
   boolean isCaughtUp();
 
-  /**
-   * Sets {@code flag} for as long as this replica forgets no promise: until its process ends, and
-   * in each later process that proves its disk current.
-   */
-  void setFlag(int flag);
-
-  boolean hasFlag(int flag);
-
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
 

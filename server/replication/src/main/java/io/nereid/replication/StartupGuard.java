@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * old disk from a current one, so this applies after every start; see journal/startup-guard.md.
  *
  * <p>Every term in which the replica voted, and every committed entry that it acknowledged, is also
- * on a peer. So the replies of both peers to its probes are an upper bound of what it promised. One
- * reply suffices with the replica's own bound, which that peer holds after a clean shutdown, or
- * confirms in the {@link RestartRecord} after a crash.
+ * on a peer. So the replies of both peers to its probes are an upper bound of what it promised.
+ * After a clean shutdown one peer holds the replica's own bound, and the other is not needed.
  */
 final class StartupGuard {
   private record Bound(int term, LogPosition last, int version) {}
@@ -33,12 +32,8 @@ final class StartupGuard {
     replies.put(peer, new Bound(reply.term(), reply.last(), reply.supportedVersion()));
     Message.Shutdown shutdown = reply.shutdown();
     if (shutdown != null) {
-      setOwnBound(shutdown);
+      ownBound = new Bound(shutdown.term(), shutdown.last(), shutdown.peerVersion());
     }
-  }
-
-  void setOwnBound(Message.Shutdown bound) {
-    ownBound = new Bound(bound.term(), bound.last(), bound.peerVersion());
   }
 
   /** Until this is true, the replica must not take part in Raft at all. */

@@ -8,14 +8,11 @@ import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Runs {@link FaultSchedule} and {@link RestartSchedule}. {@code -Dseeds=50000} runs more seeds.
- */
+/** Runs {@link FaultSchedule}. {@code -Dseeds=50000} runs more seeds. */
 class RandomFaultTest {
   private static final int SEED_COUNT = Integer.getInteger("seeds", 300);
 
@@ -31,40 +28,25 @@ class RandomFaultTest {
   }
 
   @Test
-  void keepsEveryAppliedCommandAcrossRestartsAndMoves() {
-    assertThat(listFailedSeeds(seed -> RestartSchedule.run(seed, false))).isEmpty();
-  }
-
-  @Test
-  void losesCommandsIfBackupsHoldTheRestartRecord() {
-    assertThat(listFailedSeeds(seed -> RestartSchedule.run(seed, true)))
-        .anyMatch(failure -> failure.contains("replicas diverged"));
-  }
-
-  @Test
   void replaysASeed() {
     assertThat(FaultSchedule.run(7, UnaryOperator.identity()))
         .isEqualTo(FaultSchedule.run(7, UnaryOperator.identity()));
   }
 
   private static List<String> listFailures(UnaryOperator<Environment> decorator) {
-    return listFailedSeeds(seed -> FaultSchedule.run(seed, decorator));
-  }
-
-  private static List<String> listFailedSeeds(LongConsumer schedule) {
     List<String> failures =
         LongStream.range(0, SEED_COUNT)
             .parallel()
-            .mapToObj(seed -> findFailure(seed, schedule))
+            .mapToObj(seed -> findFailure(seed, decorator))
             .flatMap(Optional::stream)
             .toList();
     System.out.printf("%d of %d seeds failed%n", failures.size(), SEED_COUNT);
     return failures;
   }
 
-  private static Optional<String> findFailure(long seed, LongConsumer schedule) {
+  private static Optional<String> findFailure(long seed, UnaryOperator<Environment> decorator) {
     try {
-      schedule.accept(seed);
+      FaultSchedule.run(seed, decorator);
       return Optional.empty();
     } catch (AssertionError failure) {
       Throwable cause = failure;

@@ -134,7 +134,7 @@ final class ReplicaGroup {
     Replica(Environment env, int generation) {
       restart = () -> startReplica(env, generation);
       Disk disk = env.disk().openDirectory("generation-" + generation);
-      var logEnv = env.withDisk(disk);
+      var logEnv = new Environment(env.loop(), env.network(), disk, env.router(), env.metrics());
       log =
           RaftLog.start(
               logEnv,

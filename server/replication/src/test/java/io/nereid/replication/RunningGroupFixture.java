@@ -2,7 +2,6 @@ package io.nereid.replication;
 
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
-import io.nereid.simulator.SimulatedRestartMemory;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,13 +38,6 @@ abstract class RunningGroupFixture {
   static void replaceDisk(Host host) {
     host.crash();
     host.getDrive().wipe();
-    host.start();
-  }
-
-  /** Restarts {@code host} with its disk intact, and without its restart record. */
-  static void reboot(Host host) {
-    host.crash();
-    host.setRestartMemory(new SimulatedRestartMemory());
     host.start();
   }
 

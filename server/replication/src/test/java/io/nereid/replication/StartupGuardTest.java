@@ -23,7 +23,7 @@ class StartupGuardTest extends RunningGroupFixture {
   @Test
   void waitsForBothPeers() {
     otherFollower.crash();
-    reboot(follower);
+    follower.restart();
     runMillis(5000);
     assertThat(group.isCaughtUp(follower)).isFalse();
     otherFollower.start();
@@ -101,7 +101,7 @@ class StartupGuardTest extends RunningGroupFixture {
     follower.restart();
     group.waitForCommands(10);
 
-    reboot(follower);
+    follower.restart();
     runMillis(5_000);
 
     assertThat(group.isCaughtUp(follower)).isFalse();
@@ -111,7 +111,7 @@ class StartupGuardTest extends RunningGroupFixture {
   void answersAProbeOnlyAfterASync() {
     leader.getDrive().setLatency(Duration.ofDays(1));
     group.waitForCommands(10);
-    reboot(follower);
+    follower.restart();
     runMillis(300);
     assertThat(group.isCaughtUp(follower)).isFalse();
   }

@@ -13,6 +13,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Processes restart with intact disks while one of their peers is down. */
 class DoubleFaultTest extends ZoneFixture {
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-crashed-replica-waits-for-both-peers.md",
+      withExceptions = AssertionError.class)
   void zoneResumesAfterACrashOfOneReplicaWhileAnotherIsDown() {
     pay(alice, bob, 300);
     replicas.getFirst().losePower();
@@ -22,6 +25,9 @@ class DoubleFaultTest extends ZoneFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-restarted-watchtower-waits-for-both-peers.md",
+      withExceptions = AssertionError.class)
   void zoneResumesAfterRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost() {
     pay(alice, bob, 300);
     wipeDisk(watchtowers.getFirst());
@@ -50,7 +56,6 @@ class DoubleFaultTest extends ZoneFixture {
     assertZoneResumes();
   }
 
-  /** Their hosts do not reboot, so their restart records survive the restore of their disks. */
   @Test
   void restoredReplicasDoNotSignBesideALaggingOneAndARestartedWatchtower() {
     pay(alice, bob, 1);
@@ -77,7 +82,7 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unproven-disks-wait-for-both-peers.md",
+      value = "journal/bug-crashed-replica-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void zoneResumesAfterARebootOfOneReplicaWhileAnotherIsDown() {
     pay(alice, bob, 300);
@@ -90,7 +95,7 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unproven-disks-wait-for-both-peers.md",
+      value = "journal/bug-restarted-watchtower-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void zoneResumesAfterCrashesOfAllReplicasAndAWatchtowerWhileAnotherIsLost() {
     pay(alice, bob, 300);

@@ -2,7 +2,6 @@ package io.nereid.simulator;
 
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.RestartMemory;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.net.NodeId;
@@ -29,7 +28,6 @@ public final class Host {
   private final SimulatedDrive drive;
   private final List<UncheckedIOException> ioFailures = new ArrayList<>();
   private @Nullable SimulatedProcess process;
-  private RestartMemory restartMemory = new SimulatedRestartMemory();
   private long clockSkewMillis;
 
   Host(
@@ -63,12 +61,7 @@ public final class Host {
   public Environment getEnvironment() {
     SimulatedProcess current = getProcess();
     return new Environment(
-        current,
-        current.getEndpoint(),
-        getDisk(),
-        current.getRouter(),
-        current.getMetrics(),
-        restartMemory);
+        current, current.getEndpoint(), getDisk(), current.getRouter(), current.getMetrics());
   }
 
   public EventLoop getLoop() {
@@ -124,10 +117,7 @@ public final class Host {
     start();
   }
 
-  /**
-   * Kills the process. The page cache and the restart memory survive, and its connections are
-   * reset.
-   */
+  /** Kills the process. The page cache survives, and its connections are reset. */
   public void crash() {
     stopProcess(true);
   }
@@ -136,16 +126,6 @@ public final class Host {
   public void losePower() {
     stopProcess(false);
     drive.losePower();
-    restartMemory = new SimulatedRestartMemory();
-  }
-
-  public RestartMemory getRestartMemory() {
-    return restartMemory;
-  }
-
-  /** Gives the next process {@code memory}, as a move to another machine does. */
-  public void setRestartMemory(RestartMemory memory) {
-    restartMemory = memory;
   }
 
   private void stopProcess(boolean resetConnections) {

@@ -47,6 +47,14 @@ public final class Simulation {
     network.register(node, groupReplica);
   }
 
+  /**
+   * Adds a stopped second host with the identity of {@code node}. It receives nothing until {@link
+   * #addZoneNode} gives it the node's address.
+   */
+  public Host addSpareHost(NodeId node, Consumer<Environment> factory) {
+    return addHost(node + "-spare", node, host -> factory.accept(host.getEnvironment()));
+  }
+
   /** Adds and starts a host that has a loop, a disk and an HTTP client, but no {@link NodeId}. */
   public Host addClient(String name, Consumer<Host> factory) {
     Host host = addHost(name, null, factory);

@@ -63,7 +63,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
         zones.keySet().stream().map(String::valueOf).collect(Collectors.joining(","));
     log =
         RaftLog.start(
-            env.withDisk(directory),
+            new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
             group.getFirstZone(),
             new LogId(
                 group.genesis().computeNetworkId(), "zone-" + zoneNames + "/" + directoryName),

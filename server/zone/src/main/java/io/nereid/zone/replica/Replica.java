@@ -59,6 +59,9 @@ public final class Replica {
   /** Why this replica did not sign when it last led, until another leader makes progress. */
   private @Nullable String chainConflict;
 
+  /** See {@link ContinuityCheck}. */
+  private boolean isContinuous;
+
   Replica(ZoneContext context, Keyring keyring, GroupReplica group, int logGeneration) {
     this.context = context;
     this.keyring = keyring;
@@ -165,9 +168,7 @@ public final class Replica {
       chainConflict = null;
       machine.execute(batch);
     }
-    if (!isContinuous() && getLog().isCaughtUp()) {
-      getLog().setFlag(context.getZone());
-    }
+    isContinuous = isContinuous || getLog().isCaughtUp();
   }
 
   void prepareCheckpoint() {
@@ -301,13 +302,8 @@ public final class Replica {
     guard.start(continuity);
   }
 
-  /** See {@link ContinuityCheck}. */
-  private boolean isContinuous() {
-    return getLog().hasFlag(context.getZone());
-  }
-
   private boolean isContinuousAt(Hash digest) {
-    return isContinuous() && getLog().isCaughtUp() && computeDigest().equals(digest);
+    return isContinuous && getLog().isCaughtUp() && computeDigest().equals(digest);
   }
 
   private void reportConflict(String description) {

@@ -1,6 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.runtime.RestartMemory;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.FileFault;
@@ -26,10 +25,6 @@ final class DiskLosses {
   private final Supervisor supervisor;
   private final Wallets wallets;
   private final Map<Host, DiskImage> backups = new HashMap<>();
-
-  /** That of the boot in which each backup was taken. It is written until that boot ends. */
-  private final Map<Host, RestartMemory> backupMemories = new HashMap<>();
-
   private final Set<Host> recoveringHosts = new LinkedHashSet<>();
 
   /** A node finds a damaged file only when it reads it, so it may never have recovered. */
@@ -57,7 +52,6 @@ final class DiskLosses {
   /** Keeps the present disk of {@code host} as its old one. */
   void takeBackup(Host host) {
     backups.put(host, host.getDrive().copyImage());
-    backupMemories.put(host, host.getRestartMemory());
   }
 
   boolean isLossAllowed(Host host) {
@@ -85,8 +79,6 @@ final class DiskLosses {
     DiskImage backup = backups.get(host);
     if (fault == Fault.OLD_DISK && backup != null) {
       host.getDrive().restoreImage(backup);
-      // The worst case: a restore without a reboot, or a return to a former machine.
-      host.setRestartMemory(backupMemories.getOrDefault(host, host.getRestartMemory()));
     } else if (fault == Fault.CORRUPT_DISK && !isWallet) {
       host.getDrive().corruptRandomFile().ifPresent(path -> context.traceEvent("corrupt " + path));
       markCorrupt(host);
