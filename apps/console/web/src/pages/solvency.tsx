@@ -13,6 +13,7 @@ import {
 } from '../format.js';
 import type { Network, ValidAudit } from '../model/api.js';
 import type { Status, ZoneAccount } from '../model/health.js';
+import { describeNegativeTitles } from '../model/negative-titles.js';
 import { computeFraction, findMaximum } from '../model/netting.js';
 import type { PageProps } from './props.js';
 
@@ -139,12 +140,9 @@ function AuditReport({
           Titles move with each payment and slices with each netting, so they differ while payments flow. The
           bond caps a zone's net outflow between two nettings.
         </p>
-        {rows.some(({ titles }) => titles < 0n) && (
-          <p class="muted">
-            A lost zone's titles are negative if its exits have paid deposits or deliveries that it never
-            credited. The same amount stays under “Deposits not yet credited”, so the two cancel.
-          </p>
-        )}
+        {describeNegativeTitles(result.zones, currency).map((text) => (
+          <p class="muted">{text}</p>
+        ))}
         <Table columns={columns} rows={rows} />
       </Card>
     </>
