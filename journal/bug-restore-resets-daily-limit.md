@@ -12,10 +12,16 @@ that day the server looks each payment up in the chain, and does not charge one 
 That left a restore of every wallet too, since the chain has the payments but no keys. `KeySpending` now also records each key's amount in the zone. A marker is one bit that cannot be cleared, so an amount gets one
 for each of its binary prefixes, and a server's start reads the highest amount bit by bit. Charging every key for the chain's unknown payments was rejected: it would count the owner's own payments.
 
-**Test.** `MerchantFaultsIT.restoreDoesNotResetADailyLimit`, `repeatOfAPaidRequestAfterARestoreCountsOnce`, `restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit` and `restoreOfTheDatabaseAndTheWalletKeepsTheExactSpending`.
+Recording was at first only asynchronous, and a server whose zone did not answer at its start trusted the database. It now answers 503 to a limited key's refunds and payouts until it has read the markers,
+and the leader records a change of 1% of the limit before it pays.
 
-**Cost.** One more query for each refund or payout, and one more file, which is written at most twice a second. A repeat of a lost request that was not paid counts again, as a retry does.
-Each server writes an amount when it has grown by 1% of the limit, after a minute, and at its stop: at most about 1,540 times a day for a key, with one revocation for each changed set bit.
+**Test.** In `MerchantFaultsIT`: `restoreDoesNotResetADailyLimit`, `repeatOfAPaidRequestAfterARestoreCountsOnce`, `restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit`, `restoreOfTheDatabaseAndTheWalletKeepsTheExactSpending`,
+`dailyLimitHoldsAfterARestoreWithoutTheZone` and `dailyLimitCountsARefundThatWasPaidJustBeforeACrash`.
 
-**Open.** Recording is asynchronous, so that the API works without the zone. If the wallets are restored too, the limit omits the requests that were not recorded at a crash, and all lost ones
-while the zone does not answer after the start. `MerchantFaultsIT.dailyLimitHoldsAfterARestoreWithoutTheZone` is expected to fail.
+**Cost.** One more query for each refund or payout and for each batch of attempts, and one more file, which is written at most twice a second. A repeat of a lost request that was not paid counts again, as a retry does.
+Each server writes an amount when it has grown by 1% of the limit, after a minute, and at its stop: at most about 1,540 times a day for a key, with one revocation for each changed set bit. A payment that completes such a 1% waits for those revocations.
+A server that starts during an outage of its zone queues no payout of a limited key until the outage ends.
+
+**Open.** After a crash and a restore of the database and the wallets, the limit omits paid requests of the last minute, if they total less than 1% of it.
+`MerchantFaultsIT.dailyLimitCountsASmallRefundThatWasPaidJustBeforeACrash` is expected to fail. Two remedies were rejected by reasoning. Recording each payment would add several permanent revocations to each refund.
+Charging 1% at each start that follows no clean stop would refuse valid requests after an ordinary crash, and whenever a standby starts.

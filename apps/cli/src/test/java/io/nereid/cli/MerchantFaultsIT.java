@@ -25,6 +25,7 @@ import io.nereid.merchant.store.RestoreGuard;
 import io.nereid.merchant.store.Sql;
 import io.nereid.merchant.store.StoreException;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
@@ -33,6 +34,7 @@ import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -346,13 +348,13 @@ class MerchantFaultsIT {
   @Test
   void restoreDoesNotResetADailyLimit() throws IOException {
     createShop(false);
-    assertLimitSurvivesRestore(shop.wallet);
+    assertLimitIsSpent(spendLimitAndRestore(), shop.wallet);
   }
 
   @Test
   void restoreOfTheDatabaseAndTheWalletDoesNotResetADailyLimit() throws IOException {
     createShop(false);
-    assertLimitSurvivesRestore(shop.copyWallet("new"));
+    assertLimitIsSpent(spendLimitAndRestore(), shop.copyWallet("new"));
   }
 
   @Test
@@ -460,13 +462,139 @@ class MerchantFaultsIT {
     shop.waitForWebhooks("refund_final", 1);
   }
 
+  @Test
+  void dailyLimitHoldsAfterARestoreWithoutTheZone() throws IOException {
+    createShop(false);
+    String key = spendLimitAndRestore();
+
+    try (MerchantServer _ = shop.startServer(createIsolatedWallet(), shop.database)) {
+      HttpResponse<String> response =
+          shop.sendRequest(key, "POST", "/v1/payouts", "second", createPayout("second"));
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body()).contains("daily limit");
+      assertError(shop.get("/v1/payouts/second"), "not_found", "second");
+    }
+    assertLimitIsSpent(key, shop.copyWallet("new"));
+  }
+
+  @Test
+  void dailyLimitCountsARefundThatWasPaidJustBeforeACrash() throws IOException {
+    assertThat(readSpendingAfterCrashAndRestore(List.of(600L, 300L))).isEqualTo(900);
+  }
+
   @ExpectedToFail(
       value = "journal/bug-restore-resets-daily-limit.md",
       withExceptions = AssertionError.class)
   @Test
-  void dailyLimitHoldsAfterARestoreWithoutTheZone() throws IOException {
+  void dailyLimitCountsASmallRefundThatWasPaidJustBeforeACrash() throws IOException {
+    assertThat(readSpendingAfterCrashAndRestore(List.of(600L, 9L))).isEqualTo(609);
+  }
+
+  /** The key's limit is 1,000, and the wallet is lost too. */
+  private long readSpendingAfterCrashAndRestore(List<Long> refundAmounts) throws IOException {
     createShop(false);
-    assertLimitSurvivesRestore(createIsolatedWallet());
+    shop.pay(alice, 1_000, "order");
+    String key = shop.createKey("limited", 1_000L, ApiKey.Scope.REFUND);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    MerchantServer server;
+    // Without its database, the server records nothing at its stop.
+    try (Database database = new Database(databaseUrl)) {
+      server = shop.startServer(shop.wallet, database);
+      for (long amount : refundAmounts) {
+        Map<String, Long> body = Map.of("payment_sequence", 1L, "amount", amount);
+        waitUntil(
+            () -> joinFields(shop.call(key, "POST", "/v1/refunds", "r" + amount, body), "/status"),
+            "final"::equals);
+      }
+    }
+    server.close();
+
+    backup.restore();
+    shop.startServer(shop.copyWallet("new"), shop.database);
+
+    // Any answer but 503 shows that the server has read the spending from the zone.
+    assertError(
+        shop.call(
+            key, "POST", "/v1/refunds", "all", Map.of("payment_sequence", 1, "amount", 1_000)),
+        "daily_limit_exceeded",
+        "amount 1000");
+    return shop.database.call(sql -> sql.queryLong("SELECT MAX(spent_amount) FROM api_keys"));
+  }
+
+  @Test
+  void failureOfARetryAfterARestoreHasANewEventId() throws IOException {
+    createShop(false);
+    shop.pay(alice, 10, "order");
+    try (Wallet owner = Wallet.open(shop.wallet, shop.signer)) {
+      owner.pay(alice.getAddress(), 10, "rent");
+    }
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    shop.post("/v1/refunds", "r", Map.of("payment_sequence", 1, "amount", 10));
+    shop.waitForWebhooks("refund_failed", 1);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    shop.post("/v1/refunds/r/retry", null, Map.of());
+    shop.waitForWebhooks("refund_failed", 2);
+    server.close();
+
+    backup.restore();
+    shop.startServer(shop.wallet, shop.database);
+    // A retry that precedes the leader's check takes more attempts than the lost one.
+    waitUntil(
+        () ->
+            shop.database.call(
+                sql -> sql.queryLong("SELECT COUNT(*) FROM leader WHERE is_restore_repaired")),
+        rowCount -> rowCount == 0);
+    shop.post("/v1/refunds/r/retry", null, Map.of());
+
+    assertThat(shop.waitForWebhooks("refund_failed", 3))
+        .map(event -> event.get("id"))
+        .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"original", "backup", "new"})
+  void repeatOfAPaidRefundOrWithdrawalAfterARestoreIsFinal(String walletKind) throws IOException {
+    createShop(false);
+    long amount = cluster.getClientConfig().genesis().minimumWithdrawal();
+    shop.pay(alice, 10, "order");
+    shop.pay(alice, 2 * amount, "funds");
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    Path walletBackup = directory.resolve("wallet-backup");
+    Directories.copyTree(shop.wallet.path(), walletBackup);
+    Address account = Address.ofLedgerAccount(shop.signer.address().key());
+    Function<Long, List<String>> sendRequests =
+        secondAmount -> {
+          shop.post("/v1/refunds", "r", Map.of("payment_sequence", 1, "amount", 10));
+          List<Payment> rows =
+              List.of(
+                  new Payment(account, amount, "first"),
+                  new Payment(account, secondAmount, "second"));
+          shop.post("/v1/payouts", "p", Map.of("rows", rows));
+          waitUntil(() -> shop.get("/v1/payouts/p"), payout -> payout.get("completed").asBoolean());
+          JsonNode refund =
+              waitUntil(
+                  () -> shop.get("/v1/refunds/r"),
+                  found -> joinFields(found, "/status").matches("final|failed"));
+          return Stream.concat(
+                  Stream.of(refund), shop.get("/v1/payouts/p/rows").get("rows").valueStream())
+              .map(payment -> joinFields(payment, "/status", "/reason"))
+              .toList();
+        };
+    try (MerchantServer _ = shop.startServer(shop.wallet, shop.database)) {
+      assertThat(sendRequests.apply(amount)).containsOnly("final -");
+    }
+
+    backup.restore();
+    shop.startServer(
+        switch (walletKind) {
+          case "original" -> shop.wallet;
+          case "backup" -> new WalletDirectory(walletBackup);
+          default -> shop.copyWallet("new");
+        },
+        shop.database);
+
+    assertThat(sendRequests.apply(amount - 1))
+        .containsExactly("final -", "final -", "failed reference_conflict");
   }
 
   private void postponePayout(long dueAt) {
@@ -474,7 +602,8 @@ class MerchantFaultsIT {
         sql -> sql.update("UPDATE outgoing_payments SET due_at = ? WHERE request_id = 'p'", dueAt));
   }
 
-  private void assertLimitSurvivesRestore(WalletDirectory laterWallet) throws IOException {
+  /** Returns a key that has spent its limit since the backup. */
+  private String spendLimitAndRestore() {
     String key = shop.createKey("limited", 1L, ApiKey.Scope.PAYOUT);
     MerchantBackup backup = MerchantBackup.create(shop.database, false);
     MerchantServer server = shop.startServer(shop.wallet, shop.database);
@@ -482,6 +611,10 @@ class MerchantFaultsIT {
     server.close();
 
     backup.restore();
+    return key;
+  }
+
+  private void assertLimitIsSpent(String key, WalletDirectory laterWallet) {
     shop.startServer(laterWallet, shop.database);
 
     assertError(

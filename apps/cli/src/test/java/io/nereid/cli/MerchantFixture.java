@@ -203,6 +203,15 @@ final class MerchantFixture implements AutoCloseable {
 
   /** Repeats the request after a 503, as a shop should. */
   JsonNode call(String apiKey, String method, String path, String idempotencyKey, Object body) {
+    return Json.MAPPER.readTree(
+        waitUntil(
+                () -> sendRequest(apiKey, method, path, idempotencyKey, body),
+                response -> response.statusCode() != 503)
+            .body());
+  }
+
+  HttpResponse<String> sendRequest(
+      String apiKey, String method, String path, String idempotencyKey, Object body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
             .header("authorization", "Bearer " + apiKey)
@@ -213,11 +222,7 @@ final class MerchantFixture implements AutoCloseable {
     if (idempotencyKey != null) {
       request.header("idempotency-key", idempotencyKey);
     }
-    return Json.MAPPER.readTree(
-        waitUntil(
-                () -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join(),
-                response -> response.statusCode() != 503)
-            .body());
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 
   /** Returns the distinct webhooks of {@code type}, once there are {@code count}. */

@@ -68,13 +68,14 @@ public final class MerchantServer implements AutoCloseable {
     this.loop = NettyEventLoop.start("merchant-api", 1, failure::complete);
     this.election =
         new LeaderElection(
-            config, database, zone, guard, startupQueue, walletLock.disk(), failure::complete);
+            config, database, monitors, guard, startupQueue, walletLock.disk(), failure::complete);
     try {
       ChannelViewer viewer = new ChannelViewer(connection, signer.toCredentials(), ZONE_TIMEOUT);
       Router router = new Router();
       ApiRouter api = new ApiRouter(loop, router, database, monitors.getHealth());
       new InvoiceRoutes(database, signer, zone).addRoutes(api);
-      LimitCharges charges = new LimitCharges(database, connection, signer.toCredentials());
+      LimitCharges charges =
+          new LimitCharges(database, connection, signer.toCredentials(), monitors.getSpending());
       new RefundRoutes(database, viewer, zone, charges).addRoutes(api);
       new PayoutRoutes(database, signer.address(), connection, zone, charges).addRoutes(api);
       new EventRoutes(database).addRoutes(api);

@@ -3,6 +3,8 @@ package io.nereid.merchant.api;
 import io.nereid.client.Connection;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.merchant.RequestException;
+import io.nereid.merchant.leader.KeySpending;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
@@ -14,7 +16,8 @@ import java.util.List;
 import java.util.stream.Gatherers;
 
 /** Computes what a new request counts against its key's daily limit. */
-public record LimitCharges(Database database, Connection connection, ReadCredentials owner) {
+public record LimitCharges(
+    Database database, Connection connection, ReadCredentials owner, KeySpending spending) {
   private static final Duration ZONE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CONCURRENT_LOOKUPS = 16;
 
@@ -23,6 +26,12 @@ public record LimitCharges(Database database, Connection connection, ReadCredent
    * limit still counts them, so a repeat is not charged for the payments that the chain has.
    */
   long computeCharge(ApiKey key, List<OutgoingPayment> payments, Instant now) {
+    if (key.dailyLimit() != null && !spending.isChecked()) {
+      throw new RequestException(
+          RequestException.Code.UNAVAILABLE,
+          "the API key '%s' has a daily limit, and the zone has not confirmed its spending since this server started; repeat the request"
+              .formatted(key.name()));
+    }
     boolean hasLostRequests =
         key.dailyLimit() != null
             && database.call(sql -> new ApiKeys(sql).hasLostRequests(key, now));

@@ -1,21 +1,27 @@
 package io.nereid.merchant.leader;
 
+import io.nereid.client.ZoneSealedException;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.ApiKeys.LimitedKey;
 import io.nereid.merchant.store.ApiKeys.Spending;
 import io.nereid.merchant.store.Database;
+import io.nereid.protocol.api.ApiException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps in the zone what each API key has requested in a day, so that its limit holds if the
  * wallets are restored with the database. Markers cannot change, so an amount gets one for each of
  * its binary prefixes, and a read of one marker for each bit finds the highest amount. Thread-safe.
  */
-final class KeySpending {
+public final class KeySpending {
+  private static final Logger LOG = LoggerFactory.getLogger(KeySpending.class);
+
   /** Markers are permanent, so a change of less than this part of the limit waits. */
   private static final int STEPS_PER_LIMIT = 100;
 
@@ -25,12 +31,32 @@ final class KeySpending {
 
   private final Database database;
   private final ZoneMarkers markers;
+  private final ZoneMonitor zone;
   private final Map<String, Export> exportsByHash = new HashMap<>();
-  private boolean hasImported;
+  private volatile boolean hasImported;
 
-  KeySpending(Database database, ZoneMarkers markers) {
+  KeySpending(Database database, ZoneMarkers markers, ZoneMonitor zone) {
     this.database = database;
     this.markers = markers;
+    this.zone = zone;
+  }
+
+  /** Returns false while a restore may have lowered the spending. A sealed zone pays nothing. */
+  public boolean isChecked() {
+    return hasImported || zone.isSealed();
+  }
+
+  /** Returns true if the requests that the database holds now may be paid. */
+  boolean protectPayments() {
+    try {
+      if (!zone.isSealed()) {
+        exportSpending(false);
+      }
+      return true;
+    } catch (ApiException | ZoneSealedException e) {
+      LOG.warn("Payments wait until the zone has recorded the keys' spending: {}", e.getMessage());
+      return false;
+    }
   }
 
   /** Raises each key's spending to today's in the zone, until that has succeeded once. */

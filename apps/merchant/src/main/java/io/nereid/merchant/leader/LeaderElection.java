@@ -32,6 +32,7 @@ public final class LeaderElection implements AutoCloseable {
   private final MerchantConfig config;
   private final Database database;
   private final ZoneMonitor zone;
+  private final KeySpending spending;
   private final RestoreGuard guard;
   private final StartupQueue startupQueue;
   private final Disk walletStore;
@@ -43,12 +44,13 @@ public final class LeaderElection implements AutoCloseable {
   public LeaderElection(
       MerchantConfig config,
       Database database,
-      ZoneMonitor zone,
+      Monitors monitors,
       RestoreGuard guard,
       StartupQueue startupQueue,
       Disk walletStore,
       Consumer<Throwable> failureHandler) {
-    this.zone = zone;
+    this.zone = monitors.getZone();
+    this.spending = monitors.getSpending();
     this.guard = guard;
     this.startupQueue = startupQueue;
     this.walletStore = walletStore;
@@ -139,7 +141,7 @@ public final class LeaderElection implements AutoCloseable {
     try (Workers workers = new Workers()) {
       // Saves the new epoch, before the term does anything that a restore could lose.
       guard.checkDatabase();
-      new Term(config, lease, zone, walletStore, startupQueue).startWorkers(workers);
+      new Term(config, lease, zone, spending, walletStore, startupQueue).startWorkers(workers);
       isLeader = true;
       LOG.info("This server is the leader of epoch {}", lease.epoch());
       workers.throwFailure(ChronoUnit.FOREVER.getDuration());

@@ -69,7 +69,7 @@ public final class Monitors implements AutoCloseable {
     runStep("revocation-monitor", mergeRevocations, new AtomicBoolean());
     startMonitor("revocation-monitor", mergeRevocations);
     this.guard = guard;
-    this.spending = new KeySpending(database, markers);
+    this.spending = new KeySpending(database, markers, zone);
     runStep("spending-monitor", () -> mergeSpending(false), new AtomicBoolean());
     startMonitor("spending-monitor", () -> mergeSpending(false));
   }
@@ -80,6 +80,10 @@ public final class Monitors implements AutoCloseable {
 
   public HealthMonitor getHealth() {
     return health;
+  }
+
+  public KeySpending getSpending() {
+    return spending;
   }
 
   private void startMonitor(String name, Runnable step) {

@@ -39,6 +39,7 @@ final class PaymentScheduler {
   private final Lease lease;
   private final PaymentExecutor executor;
   private final FailureGuard failures;
+  private final KeySpending spending;
   private final ZoneMonitor zone;
   private final Signal eventSignal;
   private final Signal outcomeSignal = new Signal();
@@ -52,12 +53,14 @@ final class PaymentScheduler {
       Lease lease,
       PaymentExecutor executor,
       FailureGuard failures,
+      KeySpending spending,
       ZoneMonitor zone,
       Signal eventSignal) {
     this.kind = kind;
     this.lease = lease;
     this.executor = executor;
     this.failures = failures;
+    this.spending = spending;
     this.zone = zone;
     this.eventSignal = eventSignal;
   }
@@ -89,10 +92,11 @@ final class PaymentScheduler {
             });
     eventSignal.notifyWaiter();
     inFlightCount += attempts.size();
-    boolean mayPayRetries = failures.protectRetries(attempts);
+    boolean mayPay = attempts.isEmpty() || spending.protectPayments();
+    boolean mayPayRetries = mayPay && failures.protectRetries(attempts);
     for (OutgoingPayments.Attempt attempt : attempts) {
       CompletableFuture<OutgoingPayment> outcome =
-          mayPayRetries || !attempt.isUnmarkedRetry()
+          (attempt.isUnmarkedRetry() ? mayPayRetries : mayPay)
               ? executor.runAttempt(attempt)
               : CompletableFuture.completedFuture(
                   PaymentExecutor.deferPayment(attempt.payment(), "zone_unavailable"));

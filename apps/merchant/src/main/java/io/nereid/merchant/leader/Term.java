@@ -24,6 +24,7 @@ record Term(
     MerchantConfig config,
     Lease lease,
     ZoneMonitor zone,
+    KeySpending spending,
     Disk walletStore,
     StartupQueue startupQueue) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
@@ -101,7 +102,8 @@ record Term(
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(
           kind.name().toLowerCase(Locale.ROOT) + "-scheduler",
-          new PaymentScheduler(kind, lease, executor, failures, zone, eventSignal)::runRound);
+          new PaymentScheduler(kind, lease, executor, failures, spending, zone, eventSignal)
+              ::runRound);
     }
   }
 

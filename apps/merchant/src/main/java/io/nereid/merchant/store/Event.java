@@ -5,6 +5,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,8 +69,8 @@ public record Event(
   public static Event ofRefund(OutgoingPayment refund) {
     Type type =
         refund.status() == OutgoingPayment.Status.FINAL ? Type.REFUND_FINAL : Type.REFUND_FAILED;
-    // A refund is final once, but each retry may fail.
-    String suffix = type == Type.REFUND_FINAL ? "" : "_" + refund.attemptCount();
+    // A refund is final once, but each retry may fail, and a restore resets any stored counter.
+    String suffix = type == Type.REFUND_FINAL ? "" : "_" + UUID.randomUUID();
     return new Event(
         "evt_refund_" + escapeId(refund.id()) + "_" + hashOutcomes(List.of(refund)) + suffix,
         type,
