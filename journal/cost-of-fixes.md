@@ -15,8 +15,10 @@ with no violation. Each series compares dceecdca with the fixes up to that commi
 | | Before 57911c3d's last wallet and restart fixes | 32, 32, 58 | 61, 62, 370 | 472, 475, 397 |
 | 2 | dceecdca | 62, 44, 31 | 341, 258, 60 | 451, 416, 474 |
 | | 120b64a9, with the lattice digest | 39, 35, 72 | 80, 66, 630 | 494, 500, 411 |
+| 3 | dceecdca | 38, 32, 34 | 78, 59, 61 | 488, 483, 482 |
+| | b77af18a | 38, 34, 34 | 73, 69, 66 | 507, 509, 502 |
 
-Each row has a slow run, whose cause is not known. Slow runs form larger batches and use less CPU, so only the fast ones compare. In those, the lattice digest and the other fixes of series 2
+Each row of series 1 and 2 has a slow run, whose cause is not known. Slow runs form larger batches and use less CPU, so only the fast ones compare. In those, the lattice digest and the other fixes of series 2
 cost about 20 to 26 µs a payment, or 5%, against dceecdca's one fast run of that series. The zone servers' peak memory was 1,363 to 1,480 MiB, against 1,066 to 1,297.
 
 With wallets and no warm-up, 57911c3d made all 299,598 payments final in each of three runs, with a p99 of 713, 864 and 1,156 ms. dceecdca had 30,015, 717 and 754 ms, and its first run abandoned 3,426.

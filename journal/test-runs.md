@@ -58,3 +58,17 @@ A second model-labelled check ran its own client for 5.5 minutes against commit 
 kills, pauses and restarts of every role, two erased disks and two kills of all processes, but no partition or power loss.
 It found no violation of P1 to P5: all 52,725 payments and withdrawals verified and matched the histories and streams, 21,375 reads were current, 312 audits balanced,
 and every transfer was decided within 15.2 s. With every zone server then killed, all 48 exits were paid exactly, 10 of them from stale evidence.
+
+## Scenarios after the fixes since dceecdca
+
+One run each on commit e3a79c92, on 32 cores, with the scenario's timing checks.
+
+| Machine | Seeds | Result |
+| --- | --- | --- |
+| Idle | 829102 to 829114 | Passed: `slow-watchtower` and `slow-server` with `--servers 3`, `kill-leader`, `pause-leader`, `kill-server`, `kill-all`, `kill-gateway`, `slow-clients`, `partition`, `rolling-restart`, `watchtower-loss`, `ledger-outage`, `clock-skew` |
+| Idle | 826401 to 826405 | Passed: `one-way-partition`, `degraded-restart`, `add-zone`, `move-replica`, `drain-watchtower` |
+| Idle | 829101 | `hot-zone` [failed](bug-overload-outlasts-its-cause.md), with a p99 of 343 ms beside the hot merchant |
+| Busy | 839101 to 839107 | Passed: `empty-disk`, `corrupt-disk`, `lasting-faults`, `dust`, `read-flood`, and `exit-slow-history` and `exit-lost-watchtower` with 5,000 exits |
+| Busy | 839201 | `stale-file` [failed](bug-stale-file-scenario-never-starts.md) |
+
+Of 68,230 simulation seeds on that commit, 23 failed. Each passed after the fixes that they led to.
