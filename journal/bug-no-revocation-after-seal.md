@@ -10,9 +10,9 @@ Found by a model-run review of the code.
 A delegate's current read that finds none asks one peer. Each watchtower also copies its peers' revocations once a second, so a new disk gets them. A gateway tries the watchtowers
 while the zone is silent, and both SDKs do so once they see the seal.
 
-**Rejected.** A ledger claim: an outage of the ledger would stop delegates' reads. A limit for each channel, above which all delegates count as revoked: the merchant server's markers would all read as set.
+**Rejected.** A ledger claim: an outage of the ledger would stop delegates' reads. A limit for each channel [came later](bug-sealed-revocations-grow-log.md).
 
 **Tests.** Four cases of `RevocationTest`, one for each SDK, and `ArchiveFaultTest.revocationAfterASealOutlivesItsSegmentAndTheIndex`.
 
 **Cost.** Version 130 of the log's notes, and two new queries of peer protocol 3. These notes stay in the local log for good. In a sealed zone a delegate's read takes one more query. While a zone
-has no leader, a gateway's revocation first waits for the watchtowers' refusal. It needs two upgraded watchtowers, and one that still runs dceecdca ignores it.
+has no leader, a gateway's revocation first waits for the watchtowers' refusal. It needs two upgraded watchtowers, and one that still runs dceecdca [ignores it](bug-earlier-watchtower-serves-revoked-delegate.md).

@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.Delegation;
@@ -28,7 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revoked delegate reads nothing at any node, and other readers keep their access. */
 class RevocationTest extends ZoneFixture {
@@ -240,21 +240,118 @@ class RevocationTest extends ZoneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-sealed-revocations-grow-log.md",
-      withExceptions = AssertionError.class)
   void sealedZoneBoundsTheRevocationsOfOneChannel() {
     sealZone();
-    List<Integer> statuses = new ArrayList<>();
+    revokeNewKeys(1_000);
+    assertThat(readCredits(watchtowers.getFirst(), otherKey, "current")).isEqualTo(200);
+    revokeNewKeys(1);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<Long> logBytes = listLogBytes();
 
-    for (int count = 0; count < 1_100; count++) {
+    revokeNewKeys(99);
+    assertThat(revokeDelegate(merchant, revokedKey).status()).isEqualTo(200);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(listLogBytes()).isEqualTo(logBytes);
+    replaceEachDiskWhenHealthy();
+    HttpRequest otherChannelRead =
+        alice.createRead("/credits", Map.of(), otherKey, signDelegation(alice, otherKey));
+    for (Host watchtower : watchtowers) {
+      assertThat(readCredits(watchtower, revokedKey, "stale")).isEqualTo(401);
+      assertThat(cluster.fetch(watchtower.getNodeId(), otherChannelRead).status()).isEqualTo(200);
+      // The first-payment flag stays clear.
+      assertThat(readCredits(watchtower, merchant.key, "current")).isEqualTo(200);
+    }
+    assertThat(revokeDelegate(merchant, otherKey).status()).isEqualTo(200);
+    simulation.runFor(Duration.ofSeconds(1));
+    HttpRequest flag = createRevocation(merchant.address, merchant.key, merchant.key);
+    assertThat(cluster.fetch(watchtowers.getLast().getNodeId(), flag).status()).isEqualTo(200);
+    assertThat(readCredits(watchtowers.getFirst(), merchant.key, "current")).isEqualTo(401);
+  }
+
+  /** A drain and a replacement proceed as soon as no health check fails. */
+  @Test
+  void holdsAfterASealIfEachWatchtowerIsReplacedOnceItsPeersAreHealthy() {
+    sealZone();
+    assertThat(revokeDelegate(merchant, revokedKey).status()).isEqualTo(200);
+
+    replaceEachDiskWhenHealthy();
+
+    for (Host watchtower : watchtowers) {
+      assertThat(readCredits(watchtower, revokedKey, "stale")).isEqualTo(401);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void holdsAfterASealWhileOneWatchtowerHasMissedItAndAnotherHasANewDisk(int replacedIndex) {
+    sealZone();
+    network.partition(List.of(watchtowers.getLast()), watchtowers.subList(0, 2));
+    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(200);
+    network.heal();
+    blockRevocationCopies();
+
+    wipeDisk(watchtowers.get(replacedIndex));
+    watchtowers.get(replacedIndex).start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    for (Host watchtower : watchtowers) {
+      assertThat(readCredits(watchtower, revokedKey, "current")).isEqualTo(401);
+    }
+    network.isolate(watchtowers.getLast());
+    assertThat(readCredits(watchtowers.getFirst(), otherKey, "current")).isEqualTo(200);
+  }
+
+  @Test
+  void sealedZoneConfirmsNoRevocationWhileAWatchtowerOfTheEarlierReleaseRuns() {
+    Host outdated = watchtowers.getLast();
+    network.setPeerVersion(outdated.getNodeId(), 2);
+    sealZone();
+
+    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(503);
+    assertThat(readCredits(watchtowers.get(1), revokedKey, "stale")).isEqualTo(401);
+
+    outdated.crash();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(200);
+  }
+
+  private void revokeNewKeys(int count) {
+    for (int index = 0; index < count; index++) {
       SigningKey delegate = SigningKey.generate(simulation.getRandom());
       HttpRequest request = createRevocation(merchant.address, delegate, merchant.key);
-      statuses.add(cluster.fetch(watchtowers.getFirst().getNodeId(), request).status());
+      assertThat(cluster.fetch(watchtowers.getFirst().getNodeId(), request).status())
+          .isEqualTo(200);
       simulation.runFor(Duration.ofMillis(110));
     }
+  }
 
-    assertThat(statuses.getLast()).isNotEqualTo(200);
+  private List<Long> listLogBytes() {
+    return watchtowers.stream()
+        .map(host -> host.getMetrics().getValue("nereid_watchtower_log_bytes"))
+        .toList();
+  }
+
+  /** Each copy of the revocations takes at least 10 s, as a large one would. */
+  private void replaceEachDiskWhenHealthy() {
+    for (Host watchtower : watchtowers) {
+      blockRevocationCopies();
+      wipeDisk(watchtower);
+      watchtower.start();
+      simulation.runFor(Duration.ofSeconds(10));
+      network.heal();
+      simulation.runUntil(
+          () -> watchtowers.stream().noneMatch(host -> failsCheck(host, "lagging")), TIMEOUT);
+    }
+  }
+
+  private void blockRevocationCopies() {
+    network.dropMessages(
+        message ->
+            message
+                .decode(QueryTopics.REQUESTS)
+                .filter(request -> request.query() instanceof QueryTopics.ListRevocations)
+                .isPresent());
   }
 
   private void sealZone() {

@@ -120,7 +120,13 @@ public final class QueryTopics {
   public record ListRevocations(long processId, long fromPosition) implements Query {}
 
   /** Answers {@link ListRevocations}, and holds the query for the later ones. */
-  public record RevocationPage(List<Revocation> revocations, ListRevocations nextQuery) {}
+  public record RevocationPage(List<StoredRevocation> revocations, ListRevocations nextQuery) {}
+
+  /**
+   * A revocation after a seal. If it exceeded the channel's limit, it {@code revokesAll} delegates
+   * except the owner's own key, so that no later one needs storage.
+   */
+  public record StoredRevocation(Revocation revocation, boolean revokesAll) {}
 
   /**
    * Answers {@link Countersignatures}.

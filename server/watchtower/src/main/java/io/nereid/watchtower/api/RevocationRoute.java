@@ -21,7 +21,7 @@ import java.util.Set;
 
 /** {@code POST /v1/revocations} for a sealed zone. Owned by the event loop. */
 final class RevocationRoute implements Router.Handler {
-  /** Bounds what one owner adds to the log. */
+  /** Bounds the syncs that one owner causes. */
   private static final int INTERVAL_MILLIS = 100;
 
   private enum Admission {
@@ -105,7 +105,12 @@ final class RevocationRoute implements Router.Handler {
     revocations.replicateRevocation(
         revocation,
         isReplicated -> {
-          if (isReplicated) {
+          if (isReplicated && revocations.hasOutdatedPeer()) {
+            reply.fail(
+                ArchiveHistory.createUnavailableError(
+                    "a watchtower of the zone runs an earlier release, which ignores the revocation;"
+                        + " repeat it after the upgrade"));
+          } else if (isReplicated) {
             reply.succeed(revocation);
           } else {
             reply.fail(

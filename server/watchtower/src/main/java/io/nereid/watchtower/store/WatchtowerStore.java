@@ -258,6 +258,7 @@ public final class WatchtowerStore {
               zone -> {
                 zone.store.receiveReport(sender, report);
                 zone.repair.receiveReport(sender, report);
+                zone.reader.getRevocations().receiveHeartbeat(sender);
               });
     }
   }
@@ -350,7 +351,12 @@ public final class WatchtowerStore {
         "Blocks received from peer watchtowers or from the zone's journals.",
         zone.repair::getRepairedCount,
         labels);
-    metrics.registerHealthCheck(HealthCheck.LAGGING, zone.repair::describeLostBlocks, labels);
+    metrics.registerHealthCheck(
+        HealthCheck.LAGGING,
+        () ->
+            Optional.ofNullable(zone.repair.describeLostBlocks())
+                .orElseGet(zone.reader.getRevocations()::describeIncompleteCopy),
+        labels);
     metrics.registerHealthCheck(
         HealthCheck.DIVERGED, store.getTracker()::describeContradiction, labels);
   }

@@ -44,7 +44,7 @@ public interface ZoneHistory {
   /** Returns the last sequence of the credit chain, or 0, without reading a block. */
   long findCreditHead(Address channel);
 
-  /** Returns whether a block holds a revocation with {@code terms}, without reading one. */
+  /** Returns whether the delegate of {@code terms} is revoked, without reading a block. */
   boolean isRevoked(Revocation.Terms terms);
 
   /** Returns the latest element of each chain. */

@@ -167,14 +167,7 @@ class ArchiveFaultTest {
             fixture.genesis.computeNetworkId(),
             new Address(0, owner.getPublicKey()),
             fixture.zoneKeys.getFirst().getPublicKey());
-    assertThat(
-            fixture.<Boolean>waitForResult(
-                callback ->
-                    fixture
-                        .getReader(0, 0)
-                        .getRevocations()
-                        .replicateRevocation(Revocation.sign(terms, owner), callback)))
-        .contains(true);
+    storeRevocation(Revocation.sign(terms, owner));
     long notePosition = getMetric("log_bytes");
 
     extendHistory(1);
@@ -185,6 +178,56 @@ class ArchiveFaultTest {
 
     assertThat(getMetric("trimmed_log_bytes")).isGreaterThan(notePosition);
     assertThat(fixture.read(0, 0, history -> history.isRevoked(terms))).contains(true);
+  }
+
+  @Test
+  void trimsNeitherRaiseNorResetTheCountOfRevocationsAfterASeal() {
+    leaders.getFirst().releaseBlocks(5);
+    fixture.retireKey();
+    simulation.runFor(StoreFixture.CHALLENGE_WINDOW.plus(TRIM_TIME));
+    SigningKey owner = SigningKey.generate(simulation.getRandom());
+    Revocation.Terms other = createRevocationTerms(owner);
+    for (int count = 0; count < 999; count++) {
+      storeRevocation(Revocation.sign(createRevocationTerms(owner), owner));
+    }
+    extendHistoryBeyondTheLogEnd();
+
+    storeRevocation(Revocation.sign(createRevocationTerms(owner), owner));
+    assertThat(fixture.read(0, 0, history -> history.isRevoked(other))).contains(false);
+    storeRevocation(Revocation.sign(createRevocationTerms(owner), owner));
+    assertThat(fixture.read(0, 0, history -> history.isRevoked(other))).contains(true);
+
+    extendHistoryBeyondTheLogEnd();
+    fixture.watchtowers.stream().skip(1).forEach(Host::crash);
+    restartWithoutIndex();
+    simulation.runFor(TRIM_TIME);
+    assertThat(fixture.read(0, 0, history -> history.isRevoked(other))).contains(true);
+  }
+
+  private Revocation.Terms createRevocationTerms(SigningKey owner) {
+    return new Revocation.Terms(
+        fixture.genesis.computeNetworkId(),
+        new Address(0, owner.getPublicKey()),
+        SigningKey.generate(simulation.getRandom()).getPublicKey());
+  }
+
+  private void storeRevocation(Revocation revocation) {
+    assertThat(
+            fixture.<Boolean>waitForResult(
+                callback ->
+                    fixture
+                        .getReader(0, 0)
+                        .getRevocations()
+                        .replicateRevocation(revocation, callback)))
+        .contains(true);
+  }
+
+  private void extendHistoryBeyondTheLogEnd() {
+    long endPosition = getMetric("log_bytes");
+    for (int round = 0; round < 20 && getMetric("trimmed_log_bytes") <= endPosition; round++) {
+      extendHistory(1);
+    }
+    assertThat(getMetric("trimmed_log_bytes")).isGreaterThan(endPosition);
   }
 
   @Test

@@ -97,7 +97,11 @@ public final class QueryEndpoint {
               request,
               minHeight,
               QueryTopics.IS_REVOKED,
-              history -> history.isRevoked(terms),
+              // Merchant servers read their markers at a leader, so it gets only signed ones.
+              history ->
+                  sender.isReplicaOf(zone)
+                      ? history.hasRevocation(terms)
+                      : history.isRevoked(terms),
               responder);
       case DebitSegments(int peerZone, long from) ->
           readSegments(
@@ -138,8 +142,8 @@ public final class QueryEndpoint {
                   ? new Bytes(QueryTopics.BLOCK_ID.encode(zoneStore.getChain().getLastId()))
                   : null);
       case QueryTopics.StoreRevocation(Revocation revocation) ->
-          revocations.storeRevocations(
-              List.of(revocation),
+          revocations.storeRevocation(
+              revocation,
               isStored ->
                   responder.accept(
                       isStored ? new Bytes(QueryTopics.IS_REVOKED.encode(true)) : null));

@@ -3,36 +3,51 @@ package io.nereid.watchtower.store.endpoint;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.ListRevocations;
 import io.nereid.peer.watchtower.QueryTopics.RevocationPage;
+import io.nereid.peer.watchtower.QueryTopics.StoredRevocation;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.index.IndexView;
 import io.nereid.watchtower.store.log.LogNote;
 import io.nereid.watchtower.store.quorum.StoreContext;
 import io.nereid.watchtower.store.quorum.ZoneStore;
 import io.nereid.watchtower.store.read.BlockReader;
 import io.nereid.watchtower.store.read.HistoryReader;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The revocations of one zone after its seal. One is confirmed once two watchtowers have synced it,
- * so a current read asks two. Each also copies its peers' in the background, which restores them
- * after the loss of a disk. Owned by the event loop.
+ * so a current read asks at least two. Each also copies its peers' in the background, which
+ * restores them after the loss of a disk. Owned by the event loop.
  */
 public final class SealedRevocations {
   /** The peer version from which a watchtower stores them. */
   private static final int MIN_PEER_VERSION = 3;
 
   private static final Duration COPY_PERIOD = Duration.ofSeconds(1);
+  private static final Duration INITIAL_COPY_PERIOD = Duration.ofMillis(100);
+  private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofMillis(500);
   private static final int PAGE_SIZE = 64;
+
+  /** Bounds the log, which keeps each revocation for good. The next one revokes all delegates. */
+  private static final int MAX_REVOCATIONS_PER_CHANNEL = 1_000;
 
   private final StoreContext context;
   private final EventLoop loop;
@@ -42,6 +57,15 @@ public final class SealedRevocations {
 
   /** Tells peers that their positions are void, since a restart may follow a restore. */
   private final long processId;
+
+  /** When each peer below {@link #MIN_PEER_VERSION} last sent a heartbeat. */
+  private final Map<NodeId, Long> outdatedPeerNanos = new HashMap<>();
+
+  /** The peers whose revocations from before this process started are all stored here. */
+  private final Set<NodeId> copiedPeers = new HashSet<>();
+
+  /** The other peers that have answered. */
+  private final Set<NodeId> partlyCopiedPeers = new HashSet<>();
 
   public SealedRevocations(StoreContext context, WatchtowerClient client, ZoneStore store) {
     this.context = context;
@@ -57,8 +81,8 @@ public final class SealedRevocations {
    * Passes true to {@code callback} once this watchtower and a peer have synced {@code revocation}.
    */
   public void replicateRevocation(Revocation revocation, Consumer<Boolean> callback) {
-    storeRevocations(
-        List.of(revocation),
+    storeRevocation(
+        revocation,
         isStored -> {
           List<NodeId> peers = listCurrentPeers();
           if (!isStored || peers.isEmpty()) {
@@ -74,25 +98,89 @@ public final class SealedRevocations {
         });
   }
 
+  public void receiveHeartbeat(NodeId peer) {
+    if (context.getNetwork().getPeerVersion(peer) < MIN_PEER_VERSION) {
+      outdatedPeerNanos.put(peer, loop.nanoTime());
+    } else {
+      outdatedPeerNanos.remove(peer);
+    }
+  }
+
+  /** Returns whether a running peer ignores these revocations, and so serves their delegates. */
+  public boolean hasOutdatedPeer() {
+    return outdatedPeerNanos.values().stream()
+        .anyMatch(nanos -> loop.nanoTime() - nanos < HEARTBEAT_TIMEOUT.toNanos());
+  }
+
+  /**
+   * Returns null unless this process may still lack revocations that its peers have, so that no
+   * drain or replacement removes their last copy. A silent peer does not count if the other
+   * answers.
+   */
+  public @Nullable String describeIncompleteCopy() {
+    List<NodeId> peers = listCurrentPeers();
+    boolean isIncomplete =
+        peers.stream().anyMatch(peer -> copiedPeers.isEmpty() || partlyCopiedPeers.contains(peer));
+    return isSealed() && isIncomplete && !isIndexIncomplete()
+        ? "the revocations of sealed zone " + zone + " are not yet copied from " + peers
+        : null;
+  }
+
   /**
    * Passes on whether a peer has a revocation that this watchtower lacks, or null without an
-   * answer.
+   * answer. It asks both, since one of a revocation's two holders may have a new disk.
    */
   public void queryPeer(Revocation.Terms terms, Consumer<@Nullable Boolean> callback) {
     List<NodeId> peers = listCurrentPeers();
     if (!isSealed() || peers.isEmpty()) {
       callback.accept(false);
-    } else {
-      client.queryAny(
-          peers, zone, new QueryTopics.FindRevocation(terms, 0), QueryTopics.IS_REVOKED, callback);
+      return;
     }
+    PeerLookup lookup = new PeerLookup(peers.size(), callback);
+    QueryTopics.Query query = new QueryTopics.FindRevocation(terms, 0);
+    for (NodeId peer : peers) {
+      client.queryAny(List.of(peer), zone, query, QueryTopics.IS_REVOKED, lookup::receiveAnswer);
+    }
+  }
+
+  /** Combines the peers' answers to one {@link QueryTopics.FindRevocation}. */
+  private final class PeerLookup {
+    private final Consumer<@Nullable Boolean> callback;
+    private int pendingCount;
+    private @Nullable Boolean result;
+    private boolean isComplete;
+
+    PeerLookup(int peerCount, Consumer<@Nullable Boolean> callback) {
+      this.pendingCount = peerCount;
+      this.callback = callback;
+    }
+
+    void receiveAnswer(@Nullable Boolean isRevoked) {
+      result = isRevoked == null ? result : isRevoked;
+      if (--pendingCount == 0 || Objects.equals(isRevoked, true)) {
+        completeLookup();
+      } else if (isRevoked != null) {
+        loop.schedule(LAST_ANSWER_TIMEOUT, this::completeLookup);
+      }
+    }
+
+    private void completeLookup() {
+      if (!isComplete) {
+        isComplete = true;
+        callback.accept(result);
+      }
+    }
+  }
+
+  void storeRevocation(Revocation revocation, Consumer<Boolean> callback) {
+    storeRevocations(List.of(new StoredRevocation(revocation, false)), callback);
   }
 
   /**
    * Passes true to {@code callback} once all of {@code revocations}, which must be valid, are
    * synced.
    */
-  void storeRevocations(List<Revocation> revocations, Consumer<Boolean> callback) {
+  private void storeRevocations(List<StoredRevocation> revocations, Consumer<Boolean> callback) {
     read(
         blocks -> selectNew(blocks, revocations),
         added -> {
@@ -109,7 +197,7 @@ public final class SealedRevocations {
     long fromPosition = query.processId() == processId ? query.fromPosition() : 0;
     read(
         blocks -> {
-          NavigableMap<Long, Revocation> page =
+          NavigableMap<Long, StoredRevocation> page =
               blocks.readSealedRevocations(fromPosition, PAGE_SIZE);
           long nextPosition = page.isEmpty() ? fromPosition : page.lastKey() + 1;
           return new RevocationPage(
@@ -128,18 +216,37 @@ public final class SealedRevocations {
   }
 
   /** Returns null if one is invalid. */
-  private @Nullable List<Revocation> selectNew(BlockReader blocks, List<Revocation> revocations) {
+  private @Nullable List<StoredRevocation> selectNew(
+      BlockReader blocks, List<StoredRevocation> revocations) {
     HistoryReader history = new HistoryReader(blocks, context);
-    List<Revocation> added =
-        revocations.stream().filter(it -> !history.isRevoked(it.terms())).toList();
-    return added.stream().allMatch(this::isValid) ? added : null;
+    List<StoredRevocation> added = new ArrayList<>();
+    for (StoredRevocation stored : revocations) {
+      Revocation.Terms terms = stored.revocation().terms();
+      Address channel = terms.channel();
+      if (stored.revokesAll()) {
+        if (!history.areAllDelegatesRevoked(channel)) {
+          added.add(stored);
+        }
+      } else if (!history.isRevoked(terms)) {
+        boolean exceedsLimit =
+            !terms.delegate().equals(channel.key())
+                && blocks.countSealedRevocations(channel) >= MAX_REVOCATIONS_PER_CHANNEL;
+        added.add(new StoredRevocation(stored.revocation(), exceedsLimit));
+      }
+    }
+    return added.stream().map(StoredRevocation::revocation).allMatch(this::isValid) ? added : null;
   }
 
   private void scheduleCopy(NodeId peer, ListRevocations query) {
-    loop.schedule(COPY_PERIOD, () -> copyPage(peer, query));
+    Duration delay = isSealed() && copiedPeers.isEmpty() ? INITIAL_COPY_PERIOD : COPY_PERIOD;
+    loop.schedule(delay, () -> copyPage(peer, query));
   }
 
   private void copyPage(NodeId peer, ListRevocations query) {
+    if (!isSealed() && store.getTracker().getStatus().ledgerFresh()) {
+      // No revocation precedes the seal.
+      copiedPeers.add(peer);
+    }
     if (!isSealed() || !listCurrentPeers().contains(peer)) {
       scheduleCopy(peer, query);
       return;
@@ -150,13 +257,19 @@ public final class SealedRevocations {
         query,
         QueryTopics.REVOCATION_PAGE,
         page -> {
-          if (page == null || page.revocations().isEmpty()) {
+          if (page == null) {
+            partlyCopiedPeers.remove(peer);
+            scheduleCopy(peer, query);
+          } else if (page.revocations().isEmpty()) {
+            recordProgress(peer, true);
             scheduleCopy(peer, query);
           } else {
+            recordProgress(peer, false);
             storeRevocations(
                 page.revocations(),
                 isStored -> {
                   if (isStored) {
+                    recordProgress(peer, page.revocations().size() < PAGE_SIZE);
                     copyPage(peer, page.nextQuery());
                   } else {
                     scheduleCopy(peer, query);
@@ -164,6 +277,22 @@ public final class SealedRevocations {
                 });
           }
         });
+  }
+
+  private void recordProgress(NodeId peer, boolean isAtEnd) {
+    if (isAtEnd) {
+      copiedPeers.add(peer);
+      partlyCopiedPeers.remove(peer);
+    } else if (!copiedPeers.contains(peer)) {
+      partlyCopiedPeers.add(peer);
+    }
+  }
+
+  /** No copy can end then. The check {@code data_damaged} prevents a move, and allows restarts. */
+  private boolean isIndexIncomplete() {
+    try (IndexView view = context.store().getIndex().openView()) {
+      return view.lacksZone(zone);
+    }
   }
 
   private boolean isSealed() {

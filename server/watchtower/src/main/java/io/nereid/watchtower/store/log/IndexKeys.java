@@ -53,7 +53,11 @@ public final class IndexKeys {
     /** By channel and delegate: present if the owner has revoked it. */
     REVOCATIONS(33),
     /** By zone: the log positions of the revocations after its seal. */
-    SEALED_REVOCATIONS(34);
+    SEALED_REVOCATIONS(34),
+    /** By channel: the log positions of its revocations after the seal, with a hash of the key. */
+    CHANNEL_REVOCATIONS(35),
+    /** By channel: present if all its delegates are revoked. */
+    ALL_DELEGATES_REVOKED(36);
 
     final int tag;
 
@@ -128,7 +132,8 @@ public final class IndexKeys {
   /** The number of keys of {@link Retention#LAST_IS_LOCAL} must not grow with the payments. */
   private static Retention getRetention(Kind kind) {
     return switch (kind) {
-      case BLOCKS, REPLACEMENTS, EVIDENCE, SEALED_REVOCATIONS -> Retention.NONE;
+      case BLOCKS, REPLACEMENTS, EVIDENCE, SEALED_REVOCATIONS, CHANNEL_REVOCATIONS ->
+          Retention.NONE;
       case PAYMENTS, DEPOSITS, REFUNDS, TRANSFERS -> Retention.ARCHIVED;
       case STATES,
           CREDITS,
@@ -138,6 +143,7 @@ public final class IndexKeys {
           DELIVERIES,
           RECLAIM,
           REVOCATIONS,
+          ALL_DELEGATES_REVOKED,
           CHECKPOINTS ->
           Retention.LAST_IS_LOCAL;
     };

@@ -1,14 +1,17 @@
 package io.nereid.watchtower.store.log;
 
 import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.QueryTopics.StoredRevocation;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.RecordArray;
 import java.util.Map;
 
@@ -37,7 +40,7 @@ public sealed interface LogNote {
 
   /** A revocation in a sealed zone, which signs no block for it. It never leaves the log. */
   @Variant(5)
-  record SealedRevocation(Revocation revocation) implements LogNote {}
+  record SealedRevocation(StoredRevocation stored) implements LogNote {}
 
   /** The last element of a channel's chain, retained when its block left the log. */
   sealed interface Evidence {
@@ -95,11 +98,19 @@ public sealed interface LogNote {
             position,
             0);
       }
-      case SealedRevocation(Revocation revocation) -> {
-        int zone = revocation.terms().channel().zone();
-        records.add(keys.getRevocationKey(revocation.terms()), position, position, 0);
+      case SealedRevocation(StoredRevocation(Revocation revocation, boolean revokesAll)) -> {
+        Address channel = revocation.terms().channel();
+        IndexKey key = keys.getRevocationKey(revocation.terms());
+        records.add(key, position, position, 0);
         records.add(
-            keys.getZoneKey(IndexKeys.Kind.SEALED_REVOCATIONS, zone), position, position, 0);
+            keys.getZoneKey(IndexKeys.Kind.SEALED_REVOCATIONS, channel.zone()),
+            position,
+            position,
+            0);
+        IndexKeys.Kind kind =
+            revokesAll ? IndexKeys.Kind.ALL_DELEGATES_REVOKED : IndexKeys.Kind.CHANNEL_REVOCATIONS;
+        int delegateHash = (int) key.high() & Integer.MAX_VALUE;
+        records.add(keys.getChannelKey(kind, channel, null), position, position, delegateHash);
       }
       case Released _, BooksAt _, Outline _ -> {}
     }

@@ -1,11 +1,12 @@
 package io.nereid.watchtower.store.read;
 
+import io.nereid.peer.watchtower.QueryTopics.StoredRevocation;
 import io.nereid.peer.watchtower.ReleaseTopics;
-import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries;
@@ -325,18 +326,31 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   }
 
   /** Returns up to {@code limit} of the revocations after the seal, by their log positions. */
-  public NavigableMap<Long, Revocation> readSealedRevocations(long fromPosition, int limit) {
-    NavigableMap<Long, Revocation> revocations = new TreeMap<>();
+  public NavigableMap<Long, StoredRevocation> readSealedRevocations(long fromPosition, int limit) {
+    NavigableMap<Long, StoredRevocation> revocations = new TreeMap<>();
     IndexKey key = keys.getZoneKey(Kind.SEALED_REVOCATIONS, zone);
     long position = Math.max(fromPosition, store.getTrimPoint().position());
     for (IndexEntry entry;
         revocations.size() < limit && (entry = index.findCeiling(key, position)) != null; ) {
-      if (readNote(entry.location()) instanceof LogNote.SealedRevocation(Revocation revocation)) {
+      if (readNote(entry.location())
+          instanceof LogNote.SealedRevocation(StoredRevocation revocation)) {
         revocations.put(entry.location(), revocation);
       }
       position = entry.location() + 1;
     }
     return revocations;
+  }
+
+  /**
+   * Returns how many delegates of {@code channel} were revoked one by one after the seal. A trim
+   * repeats notes, so it counts distinct hashes, and a collision makes it one too low.
+   */
+  public long countSealedRevocations(Address channel) {
+    IndexKey key = keys.getChannelKey(Kind.CHANNEL_REVOCATIONS, channel, null);
+    return index.listEntries(key, store.getTrimPoint().position(), Integer.MAX_VALUE).stream()
+        .map(IndexEntry::offset)
+        .distinct()
+        .count();
   }
 
   private @Nullable LogNote findNote(Kind kind, long... qualifiers) {

@@ -140,7 +140,18 @@ public final class HistoryReader implements ZoneHistory {
 
   @Override
   public boolean isRevoked(Revocation.Terms terms) {
+    return hasRevocation(terms)
+        || (!terms.delegate().equals(terms.channel().key())
+            && areAllDelegatesRevoked(terms.channel()));
+  }
+
+  /** Returns whether the owner has signed exactly {@code terms}. */
+  public boolean hasRevocation(Revocation.Terms terms) {
     return index.findLast(keys.getRevocationKey(terms)) != null;
+  }
+
+  public boolean areAllDelegatesRevoked(Address channel) {
+    return findLast(Kind.ALL_DELEGATES_REVOKED, channel) != null;
   }
 
   @Override
