@@ -20,6 +20,9 @@ public final class NearDuplicates {
   /** Spreadsheets keep this many significant digits. */
   private static final int SPREADSHEET_DIGITS = 15;
 
+  /** Excel's format General saves this many digits, with a zero before the decimal point. */
+  private static final int GENERAL_FORMAT_DIGITS = 10;
+
   private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
   private static final String WINDOWS_CHARACTERS = decodeEveryByte();
   private static final char NO_BREAK_SPACE = '\u00a0';
@@ -34,7 +37,8 @@ public final class NearDuplicates {
   private static final Pattern SINGLE_DIGIT = Pattern.compile("(?<!\\d)\\d(?![\\d:])");
 
   /** The forms in which a reference may be read or saved, and those that also lose a part of it. */
-  private record Forms(String text, Set<String> exact, Set<String> dates, Set<String> lossy) {
+  private record Forms(
+      String text, Set<String> exact, Set<String> quotients, Set<String> dates, Set<String> lossy) {
     static Forms parse(String reference, boolean allLocales) {
       String text = foldText(repairEncoding(reference));
       SpreadsheetValues values = SpreadsheetValues.read(text, allLocales);
@@ -44,9 +48,15 @@ public final class NearDuplicates {
       exact.add(text.replace(" ", ""));
       exact.add(foldText(repairEncoding(restoreNoBreakSpaces(reference))).replace(" ", ""));
       values.numbers().forEach(number -> lossy.addAll(listRoundedNumbers(number)));
+      values.quotients().forEach(quotient -> lossy.addAll(listRoundedQuotients(quotient)));
       lossy.addAll(listNarrowEncodings(text));
       lossy.addAll(listNarrowEncodings(text.replace(" ", "")));
-      return new Forms(text, exact, values.dates(), lossy);
+      return new Forms(text, exact, values.quotients(), values.dates(), lossy);
+    }
+
+    /** Omits a percentage's digits, since {@code 1%} is no form of {@code 100%}. */
+    Set<String> getValues() {
+      return quotients.isEmpty() ? exact : quotients;
     }
 
     boolean isLossyFormOf(Forms original) {
@@ -61,6 +71,7 @@ public final class NearDuplicates {
   public static Set<String> listKeys(String reference) {
     Forms forms = Forms.parse(reference, true);
     Set<String> keys = new TreeSet<>(forms.exact);
+    keys.addAll(forms.quotients);
     keys.addAll(forms.dates);
     keys.addAll(forms.lossy);
     return keys;
@@ -75,7 +86,10 @@ public final class NearDuplicates {
                 foldText(repairEncoding(first)), foldText(repairEncoding(second)));
     Forms a = Forms.parse(first, allLocales);
     Forms b = Forms.parse(second, allLocales);
-    if (!Collections.disjoint(a.exact, b.exact) || a.isLossyFormOf(b) || b.isLossyFormOf(a)) {
+    if (!Collections.disjoint(a.exact, b.exact)
+        || !Collections.disjoint(a.getValues(), b.getValues())
+        || a.isLossyFormOf(b)
+        || b.isLossyFormOf(a)) {
       return true;
     }
     // In one notation, 1/2/2027 and 2/1/2027 are two dates.
@@ -199,6 +213,19 @@ public final class NearDuplicates {
         : Stream.of(StandardCharsets.US_ASCII, WINDOWS_1252)
             .map(charset -> new String(text.getBytes(charset), charset))
             .toList();
+  }
+
+  /** Returns the forms of a long quotient, such as that of {@code 1 1/3}, that lack digits. */
+  private static List<String> listRoundedQuotients(String quotient) {
+    BigDecimal value = new BigDecimal(quotient);
+    int integerDigitCount = Math.max(1, value.precision() - value.scale());
+    BigDecimal general =
+        value.setScale(GENERAL_FORMAT_DIGITS - integerDigitCount, RoundingMode.HALF_UP);
+    return Stream.concat(
+            listRoundedNumbers(quotient).stream(),
+            Stream.of(SpreadsheetValues.formatNumber(general)))
+        .filter(rounded -> !rounded.equals(quotient))
+        .toList();
   }
 
   private static List<String> listRoundedNumbers(String number) {

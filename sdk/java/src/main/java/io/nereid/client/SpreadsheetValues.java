@@ -1,6 +1,7 @@
 package io.nereid.client;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.format.TextStyle;
@@ -19,17 +20,23 @@ import java.util.stream.Stream;
  * The values that a spreadsheet may read from a cell, in any locale. Each is a text that is equal
  * for equal values.
  *
+ * @param numbers as they are written, so without the division by a percent sign
+ * @param quotients the values of a percentage, or of a mixed fraction such as {@code 1 1/2}
  * @param dates days, times of day, or both
  * @param shortenedDates what remains of {@code dates} as a serial number, or without the year
  */
-record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> shortenedDates) {
+record SpreadsheetValues(
+    Set<String> numbers, Set<String> quotients, Set<String> dates, Set<String> shortenedDates) {
   private static final Pattern DECORATED_NUMBER =
       Pattern.compile(
-          "(?<sign>[-+(])? ?\\p{Sc}? ?(?<digits>[\\d., ]*\\d\\.?)(?<exponent>e[-+]?\\d{1,2})? ?[%\\p{Sc}]?(?<suffix>[-)])?");
+          "(?<sign>[-+(])? ?[%\\p{Sc}]? ?(?<digits>[\\d., ]*\\d\\.?)(?<exponent>e[-+]?\\d{1,2})? ?[%\\p{Sc}]?(?<suffix>[-)])?");
   private static final Pattern POINT_NUMBER =
       Pattern.compile("(\\d*|[1-9]\\d{0,2}([, ]\\d{3})+)(\\.\\d*)?");
   private static final Pattern COMMA_NUMBER =
       Pattern.compile("(\\d*|[1-9]\\d{0,2}([. ]\\d{3})+)(,\\d*)?");
+  private static final Pattern MIXED_FRACTION =
+      Pattern.compile(
+          "(?<sign>[-+]?)(?<whole>\\d+) (?<numerator>\\d+)/(?<denominator>0*[1-9]\\d*)");
   private static final Pattern TIME =
       Pattern.compile(
           "(?:^|,? |(?<=\\d)t)(?<hour>\\d\\d?)(?=:| ?[ap]m)(?::(?<minute>\\d\\d?)(?::\\d\\d?(?:[.,]\\d+)?)?)? ?(?<period>[ap]m)?$");
@@ -60,8 +67,9 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
    */
   static SpreadsheetValues read(String text, boolean allLocales) {
     SpreadsheetValues values =
-        new SpreadsheetValues(new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+        new SpreadsheetValues(new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
     values.readNumbers(text);
+    values.readMixedFraction(text);
     values.numbers.addAll(BooleanWords.listNumbers(text));
     values.readDates(text, allLocales);
     return values;
@@ -87,7 +95,22 @@ record SpreadsheetValues(Set<String> numbers, Set<String> dates, Set<String> sho
     }
     String exponent = Objects.requireNonNullElse(number.group("exponent"), "");
     for (String decimal : decimals) {
-      numbers.add(formatNumber(new BigDecimal((isNegative ? "-" : "") + decimal + exponent)));
+      BigDecimal value = new BigDecimal((isNegative ? "-" : "") + decimal + exponent);
+      numbers.add(formatNumber(value));
+      if (text.contains("%")) {
+        quotients.add(formatNumber(value.movePointLeft(2)));
+      }
+    }
+  }
+
+  private void readMixedFraction(String text) {
+    Matcher fraction = MIXED_FRACTION.matcher(text);
+    if (fraction.matches()) {
+      BigDecimal value =
+          new BigDecimal(fraction.group("numerator"))
+              .divide(new BigDecimal(fraction.group("denominator")), MathContext.DECIMAL128)
+              .add(new BigDecimal(fraction.group("whole")));
+      quotients.add(formatNumber(fraction.group("sign").equals("-") ? value.negate() : value));
     }
   }
 

@@ -50,6 +50,9 @@ class PayoutRerunTest {
     "INV 001,INV001",
     "5 stycznia 2027,05.01.2027",
     "indennit\u00e0,indennit\u00c3",
+    "10%,0.1",
+    "0.1,10%",
+    "1 1/2,1.5",
     "wahr,TRUE",
     "1,VRAI"
   })
