@@ -11,5 +11,5 @@ for up to 7 more days. The tester estimated that a scan takes days after months 
 
 **Test.** `SlowFallbackTest.currentExitWaitsForNoFurtherScanAlthoughAStaleOneDoes`.
 
-**Cost.** A watchtower's heap holds about 60 bytes for each sender of a zone that is in or near its fallback. Beyond 8.4 million senders, every exit needs a scan again.
+**Cost.** A watchtower's heap holds [11 to 22 bytes](bug-sender-sequences-fill-heap.md) for each sender of a zone that is in or near its fallback. Beyond 12.6 million senders, every exit needs a scan again.
 [The first scan](bug-first-scan-delays-fallback.md) can still delay exits.

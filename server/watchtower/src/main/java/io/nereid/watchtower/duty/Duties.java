@@ -46,7 +46,7 @@ public final class Duties {
       List<ZoneArchive> archives,
       WatchtowerCredentials credentials) {
     this.ledger = ledger;
-    SenderSequences senders = new SenderSequences();
+    SenderSequences senders = new SenderSequences(env.loop()::getRandom, SenderSequences.MAX_SLOTS);
     for (ZoneArchive archive : archives) {
       List<NodeId> watchtowers = topology.getWatchtowers(archive.getZone());
       int index = watchtowers.indexOf(env.network().getLocalNode());

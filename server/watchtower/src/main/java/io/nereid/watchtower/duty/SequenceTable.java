@@ -1,5 +1,6 @@
 package io.nereid.watchtower.duty;
 
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import java.util.Arrays;
@@ -21,6 +22,9 @@ final class SequenceTable {
   private static final int SEQUENCE_BITS = 24;
   private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
   private static final int INITIAL_SLOTS = 64;
+
+  /** Sequences up to this one are compared exactly, and higher ones modulo 2^24. */
+  static final long MAX_EXACT_SEQUENCE = SEQUENCE_MASK / 2;
 
   private final int maxSlots;
 
@@ -54,6 +58,16 @@ final class SequenceTable {
     return addEntry(computeFingerprint(owner.value()) | (sequence & SEQUENCE_MASK));
   }
 
+  /** For a table of several zones, in which a key can have several channels. */
+  void addSequence(Address channel, long sequence) {
+    addEntry(computeFingerprint(channel) | (sequence & SEQUENCE_MASK));
+  }
+
+  /** Returns the low 24 bits of the highest sequence of {@code channel}, or 0 if it is absent. */
+  long getSequence(Address channel) {
+    return slots[findSlot(computeFingerprint(channel))] & SEQUENCE_MASK;
+  }
+
   void addAll(SequenceTable other) {
     hasEvicted |= other.hasEvicted;
     // In slot order, the entries of a larger table would form one long probe sequence.
@@ -76,6 +90,11 @@ final class SequenceTable {
     slots[index] = entry;
     size += prior == 0 ? 1 : 0;
     return prior == 0 ? Result.ABSENT : Result.HIGHER;
+  }
+
+  private long computeFingerprint(Address channel) {
+    // Bits 32 and above select the slot.
+    return computeFingerprint(channel.key().value()) ^ ((long) channel.zone() << Integer.SIZE);
   }
 
   private long computeFingerprint(Hash key) {
