@@ -11,5 +11,6 @@ It lasts until they answer, or the ledger shows them as lost. A zone that is dow
 Passing over a zone only if the ledger shows no deposit of the key there was built too. On real processes, a copy that a payment had funded still made it pay twice.
 That entry lists what a safe fix needs: a claim with which a copy registers its channel on the ledger.
 
-**Test.** `TwoZoneKeyTest.generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown` is expected to fail. The simulation's `Progress` required the unsafe payment (seed 305), and now lets a
+**Test.** `TwoZoneKeyTest.generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown` and "pays with a generated key" in `moves-and-exits.test.ts` are expected to fail.
+The simulation's `Progress` required the unsafe payment (seed 305), and now lets a
 wallet without a payment wait beside a zone whose history is lost, as it does a restored one.

@@ -6,8 +6,9 @@
 
 **Cause.** Only the first call of the queue was looked up beside the search of the other zones. The later ones waited for that search.
 
-**Fix.** After a failed search, the Java wallet looks up the waiting calls in its own zone. The TypeScript wallet was not examined for this.
+**Fix.** After a failed search, the Java wallet looks up the waiting calls in its own zone.
+A model-run comparison of the SDKs found the same in TypeScript, even for the first call, since a plan awaits every zone's search. Once a plan has taken 2 s, `RepeatFinder` searches the wallet's own zone beside it.
 
-**Test.** `SilentZoneRepeatTest`.
+**Test.** `SilentZoneRepeatTest`, and "finds a repeat in its own zone" in `moves-and-exits.test.ts`.
 
-**Cost.** Up to 32 lookups after each failed search.
+**Cost.** Up to 32 lookups after each failed search. In TypeScript, one more search for each call that waits 2 s in a wallet that has paid and needs other zones.

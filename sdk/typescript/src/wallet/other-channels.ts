@@ -34,6 +34,11 @@ export class OtherChannels {
     return this.state.sequence === 0n && !this.#hasSearchedAfterFlag;
   }
 
+  /** Whether `findDebits` reads another zone for a reference. */
+  needsOtherZones(): boolean {
+    return this.#needsSearch() || this.state.earlierZones?.length !== 0;
+  }
+
   async setOwnFlag(signal: AbortSignal): Promise<void> {
     if (!this.#isOwnFlagSet) await this.keyChannels.getFlag(this.#zone).set(signal);
     this.#isOwnFlagSet = true;
@@ -60,7 +65,7 @@ export class OtherChannels {
     if (!hasReferences && state.sequence > 0n) return [];
     const followsFlag = this.#isOwnFlagSet;
     const wasClosed = this.#isOwnChannelClosed();
-    const needsSearch = !state.earlierZones || !state.isSearchFinal || wasClosed;
+    const needsSearch = this.#needsSearch();
     if (needsSearch) await this.#searchEveryZone(signal);
     const zones = state.earlierZones ?? [];
     const endsKnown = await mapConcurrently(zones, (zone) => this.#checkChannel(zone, ownHead, signal));
@@ -91,6 +96,10 @@ export class OtherChannels {
   acceptFirstPayment(): void {
     this.state.isSearchFinal = true;
     for (const zone of this.#hasPaid.keys()) this.#forgetChannel(zone);
+  }
+
+  #needsSearch(): boolean {
+    return !this.state.earlierZones || !this.state.isSearchFinal || this.#isOwnChannelClosed();
   }
 
   #isOwnChannelClosed(): boolean {

@@ -16,6 +16,7 @@ import type { KeyChannels } from './key-channels.js';
 import { type CallContext, PaymentCall, type PaymentRequest } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
 import type { Abandoned, AbandonReason, PaymentOutcome, PaymentResult } from './payment.js';
+import { RepeatFinder } from './repeat-finder.js';
 import { type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
@@ -51,6 +52,7 @@ export class PaymentQueue {
   readonly #replicas: NodeGroup;
   readonly #planner: BatchPlanner;
   readonly #watcher: FinalityWatcher;
+  readonly #repeatFinder: RepeatFinder;
   readonly #callContext: CallContext;
   readonly #unsettledCalls = new Set<PaymentCall>();
   #waitingCalls: PaymentCall[] = [];
@@ -70,6 +72,13 @@ export class PaymentQueue {
       () => this.#activity.signal,
     );
     this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
+    this.#repeatFinder = new RepeatFinder({
+      debits: channel.debits,
+      listWaitingCalls: () =>
+        state.sequence > 0n && lookup.otherChannels.needsOtherZones() ? this.#unsettledCalls : [],
+      getSignal: () => this.#activity.signal,
+      onDebit: (call, { record, id }) => this.#completeCall(call, record, id),
+    });
     this.#callContext = {
       attempts: state.attempts,
       findConflict: (call, amount) => this.#planner.findConflict(call, amount),
@@ -147,7 +156,9 @@ export class PaymentQueue {
     signal: AbortSignal,
   ): Promise<void> {
     const { state, key } = this.parts;
-    const { duplicates, abandoned, transfers, deferred } = await this.#planner.planBatch(calls, signal);
+    const { duplicates, abandoned, transfers, deferred } = await this.#repeatFinder.searchDuring(
+      this.#planner.planBatch(calls, signal),
+    );
     // Bounds the lookups that are repeated for deferred calls.
     if (deferred.length > 0) this.#batchSize = transfers.length;
     for (const { call } of [...duplicates, ...abandoned]) remainingCalls.delete(call);

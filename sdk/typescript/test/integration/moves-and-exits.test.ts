@@ -10,6 +10,7 @@ import {
   formatAddress,
   LedgerHead,
   MemoryStore,
+  ReferenceConflictError,
   SigningKey,
   TimeoutError,
   type Wallet,
@@ -177,6 +178,39 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     const other = await openWallet(cluster, { key: copyKey(key), fetch });
     assertStatus(await other.pay({ ...rent, reference: undefined }, { timeoutMillis: 120_000 }), 'final');
   });
+
+  for (const isQueued of [false, true])
+    test(`finds a repeat in its own zone while another zone is unreachable (queued: ${isQueued})`, async () => {
+      const { key, payer, shop, rent } = await createPayer();
+      // The latest state alone would answer for the last reference.
+      for (const reference of ['rent', 'later'])
+        assertStatus(await payer.pay({ ...rent, reference }), 'final');
+      const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
+      const imported = await openWallet(cluster, { key: copyKey(key), fetch: fault.fetch });
+      const next = imported.pay({ ...rent, reference: 'next' });
+      if (isQueued) await imported.getBalance();
+      const repeat = await imported.pay(rent, { timeoutMillis: 60_000 });
+      const conflict = await imported
+        .pay({ ...rent, amount: 1n }, { timeoutMillis: 60_000 })
+        .catch((error: unknown) => error);
+      const balanceInOutage = await shop.getBalance();
+      fault.isActive = false;
+      assertStatus(await next, 'final');
+
+      assertStatus(repeat, 'final');
+      assert.equal(repeat.duplicate, true);
+      assert.ok(conflict instanceof ReferenceConflictError);
+      assert.deepEqual([balanceInOutage, await shop.getBalance()], [140n, 210n]);
+    });
+
+  test('pays with a generated key while another zone and its watchtowers are unreachable', () =>
+    expectFailure('journal/bug-new-key-waits-for-every-zone.md', async () => {
+      const key = SigningKey.generate();
+      const { rent } = await createPayer();
+      const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
+      const payer = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
+      assertStatus(await payer.pay(rent, { timeoutMillis: 30_000 }), 'final');
+    }));
 
   for (const isImported of [false, true])
     test(`makes its first payment while a stranger's credit is in a silent zone (imported: ${isImported})`, async () => {
