@@ -17,7 +17,7 @@ import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js
 import { type CallOptions, ignoreTimeout, linkSignals, sleep, waitUnlessAborted } from './deadline.js';
 import type { ChainEntry, ChainFormat } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
-import { splitLines } from './lines.js';
+import { readLineBatches } from './lines.js';
 import { StreamResumption } from './stream-resumption.js';
 
 export const MAX_PAGE_SIZE = 1000;
@@ -269,8 +269,9 @@ export class Chain<E extends ChainEntry> {
   }
 
   async *#readStream(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
-    const chunks = this.endpoint.streamChunks(`${this.format.path}/stream?from=${cursor.sequence}`, signal);
-    for await (const lines of splitLines(chunks)) {
+    const path = `${this.format.path}/stream?from=${cursor.sequence}`;
+    const batches = readLineBatches((readSignal) => this.endpoint.streamChunks(path, readSignal), signal);
+    for await (const lines of batches) {
       const records = decodeAnswer('a stream', () =>
         lines.map((line) => parseJson(this.format.recordCodec, line)),
       );
