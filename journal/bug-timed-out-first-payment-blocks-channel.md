@@ -11,6 +11,6 @@ A transfer that the wallet found in the chain later counted as another device's.
 **Fix.** The store records that it has signed a first transfer after its flag and search. It needs no further search while that transfer may be signed, or once the channel has a state.
 Any other channel sees the flag, and so cannot have started. An earlier release's transfer has no such record, since no flag preceded it.
 
-**Test.** `FirstPaymentTimeoutTest`, whose four cases fail without the fix.
+**Test.** `FirstPaymentTimeoutTest`, whose four cases fail without the fix, and "needs no other zone after a first payment" in `moves-and-exits.test.ts`.
 
 **Cost.** One more record in the wallet's store.

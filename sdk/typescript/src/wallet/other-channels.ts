@@ -31,7 +31,7 @@ export class OtherChannels {
 
   /** Whether the next transfer needs `setOwnFlag`, and a search after it. */
   needsSearchAfterFlag(): boolean {
-    return this.state.sequence === 0n && !this.#hasSearchedAfterFlag;
+    return this.state.sequence === 0n && !this.#hasSearchedAfterFlag && !this.#hasStartedPaying();
   }
 
   /** Whether `findDebits` reads another zone for a reference. */
@@ -89,6 +89,11 @@ export class OtherChannels {
     return debits;
   }
 
+  /** Keeps the search after the flag, in case the transfer's call ends without an answer. The caller saves. */
+  recordFirstTransfer(): void {
+    this.state.isFirstTransferSigned ||= this.#hasSearchedAfterFlag;
+  }
+
   /**
    * Takes the channel's first payment, which this wallet signed directly after a search. Another channel
    * without payments cannot start any more, so it is forgotten. The caller saves.
@@ -99,7 +104,14 @@ export class OtherChannels {
   }
 
   #needsSearch(): boolean {
-    return !this.state.earlierZones || !this.state.isSearchFinal || this.#isOwnChannelClosed();
+    const { earlierZones, isSearchFinal } = this.state;
+    return !earlierZones || !(isSearchFinal || this.#hasStartedPaying()) || this.#isOwnChannelClosed();
+  }
+
+  /** Whether the zone has signed, or may still sign, a first transfer that followed this store's flag and search. */
+  #hasStartedPaying(): boolean {
+    const { state } = this;
+    return state.isFirstTransferSigned && (state.sequence > 0n || state.attempts.list().length > 0);
   }
 
   #isOwnChannelClosed(): boolean {

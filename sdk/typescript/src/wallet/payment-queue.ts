@@ -174,6 +174,7 @@ export class PaymentQueue {
     for (const { call, attempt } of batch) {
       call.ownAttempts.push(attempt);
       state.attempts.add(attempt);
+      if (attempt.terms.sequence === 1n) this.parts.lookup.otherChannels.recordFirstTransfer();
     }
     try {
       // Store, then send: the zone never holds a transfer that a crash could make the wallet forget.

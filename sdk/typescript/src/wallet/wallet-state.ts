@@ -41,6 +41,7 @@ const Content = struct({
   earlierZones: optional(list(u32)),
   closedZones: optional(list(u32)),
   isSearchFinal: optional(bool),
+  isFirstTransferSigned: optional(bool),
   lostTransferExpiry: optional(u64),
   instanceId: optional(text),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
@@ -71,6 +72,8 @@ export class WalletState implements ChannelObserver {
   closedZones: readonly number[] = [];
   /** Whether a search directly preceded the channel's first payment, or followed it. */
   isSearchFinal = false;
+  /** Whether this store has signed a first transfer after its flag and search. No earlier release set a flag. */
+  isFirstTransferSigned = false;
   #instanceId: string | undefined;
   readonly #credits = new RecentCredits();
   readonly #segments: CreditSegments;
@@ -289,6 +292,7 @@ export class WalletState implements ChannelObserver {
       earlierZones: this.earlierZones,
       closedZones: this.closedZones,
       isSearchFinal: this.isSearchFinal,
+      isFirstTransferSigned: this.isFirstTransferSigned,
       lostTransferExpiry: this.attempts.lostTransferExpiry,
       instanceId: this.#instanceId,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
@@ -318,6 +322,7 @@ export class WalletState implements ChannelObserver {
     this.attempts.lostTransferExpiry = content.lostTransferExpiry;
     this.#instanceId = content.instanceId;
     this.isSearchFinal = content.isSearchFinal ?? false;
+    this.isFirstTransferSigned = content.isFirstTransferSigned ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     this.addPendingRecords(content.pending ?? []);
     // Earlier versions kept a withdrawal only while it was the latest state.

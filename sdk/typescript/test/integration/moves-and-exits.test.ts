@@ -179,6 +179,24 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     assertStatus(await other.pay({ ...rent, reference: undefined }, { timeoutMillis: 120_000 }), 'final');
   });
 
+  for (const reachesZone of [false, true])
+    test(`needs no other zone after a first payment without an answer (reaches the zone: ${reachesZone})`, async () => {
+      const call = new AbortController();
+      const { key, store, payer, shop, rent } = await createPayer(async (url, init) => {
+        if (!url.includes('/v1/transfers')) return fetch(url, init);
+        if (reachesZone) await (await fetch(url, init)).arrayBuffer();
+        call.abort();
+        return new Response('', { status: 502 });
+      });
+      assertStatus(await payer.pay(rent, { ...LONG_CALL, signal: call.signal }), 'unknown');
+      await payer.close();
+      const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
+      const reopened = await openWallet(cluster, { key, store, fetch: fault.fetch });
+      for (const reference of ['tea', 'rent'])
+        assertStatus(await reopened.pay({ ...rent, reference }, { timeoutMillis: 60_000 }), 'final');
+      assert.equal(await shop.getBalance(), 140n);
+    });
+
   for (const isQueued of [false, true])
     test(`finds a repeat in its own zone while another zone is unreachable (queued: ${isQueued})`, async () => {
       const { key, payer, shop, rent } = await createPayer();
