@@ -8,6 +8,6 @@ Found by a model-run tester of the storage, by reading, and reproduced in the si
 
 **Fix.** The steps copy the log's end again after the trim point. Copying the trim point first would not do: a segment above it could be deleted before its turn.
 
-**Test.** `ArchiveFaultTest.backupOfARunningNodeKeepsItsEvidenceOnlyWithTheSecondPass`, which runs the old and the new steps.
+**Test.** `ArchiveFaultTest.backupOfARunningNodeKeepsItsEvidence`, which runs the old and the new steps. The old ones lost the evidence until it was [restored from the archive](bug-retained-evidence-not-repaired.md).
 
 **Cost.** One more segment is copied. Nothing writes the evidence again that an older backup lacks, or that is damaged: that node reads it from the archive until the channel's next payment.

@@ -103,7 +103,7 @@ public final class WatchtowerStore {
             new Incarnations(loop.getRandom(), network.getLocalNode(), keyGeneration),
             new LedgerLease(loop, ledger, genesis, this::applyLedgerHead));
     BlockFetcher fetcher = new BlockFetcher(context, this::findFence);
-    this.storeRepair = new StoreRepair(context, fetcher, options);
+    this.storeRepair = new StoreRepair(context, fetcher, options, this::findRetainedHeights);
     BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
     for (int zone : topology.listAssignedZones(network.getLocalNode())) {
       addZone(zone, fetcher, inboxBudget, ledger);
@@ -143,7 +143,12 @@ public final class WatchtowerStore {
                 .topology()
                 .getWatchtowers(zones.keySet().iterator().next())
                 .indexOf(network.getLocalNode());
-    new LogTrimmer(context, options.localSegments() + slot, this::findRetainedHeights).start();
+    new LogTrimmer(
+            context,
+            options.localSegments() + slot,
+            this::findRetainedHeights,
+            storeRepair::requestEvidencePass)
+        .start();
   }
 
   /**

@@ -526,10 +526,13 @@ class ArchiveFaultTest {
     assertServesHistory(1);
   }
 
-  /** Follows the steps of docs/watchtower-storage.md, with trims after the first. */
+  /**
+   * Follows the steps of docs/watchtower-storage.md, with trims after the first. Without the second
+   * pass, the evidence is restored from the archive.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void backupOfARunningNodeKeepsItsEvidenceOnlyWithTheSecondPass(boolean hasSecondPass) {
+  void backupOfARunningNodeKeepsItsEvidence(boolean hasSecondPass) {
     useBucket();
     extendHistory(0);
     SimulatedDrive drive = host.getDrive();
@@ -557,8 +560,7 @@ class ArchiveFaultTest {
     host.restart();
 
     Address channel = ScriptedZone.getChannel(0, 0);
-    assertThat(fixture.read(0, 0, history -> history.readEvidence(channel)).isPresent())
-        .isEqualTo(hasSecondPass);
+    assertThat(fixture.read(0, 0, history -> history.readEvidence(channel))).isPresent();
   }
 
   @Test

@@ -273,7 +273,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     }
   }
 
-  private byte @Nullable [] findReplacement(long height) {
+  byte @Nullable [] findReplacement(long height) {
     return findNote(Kind.REPLACEMENTS, height) instanceof LogNote.Replacement note
         ? note.payload().array()
         : null;

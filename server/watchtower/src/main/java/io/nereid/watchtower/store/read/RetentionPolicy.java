@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.store.log.IndexKeys;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +58,40 @@ public final class RetentionPolicy {
     if (isCopied) {
       notes.add(new LogNote.Replacement(blocks.zone, height, payload));
     }
+    notes.addAll(listEvidence(block, isCopied, _ -> true));
+    return notes;
+  }
+
+  /**
+   * Returns the retained notes of the archived block {@code height} that the log has lost. A credit
+   * alone does not call for a copy: while the sender's zone is still being copied, every credit
+   * from it counts as unconfirmed.
+   */
+  public List<LogNote> listMissingNotes(long height) {
+    SignedBlock block = blocks.readBlock(height).getBlock();
+    boolean isCopied = blocks.findReplacement(height) != null;
+    List<LogNote> notes = new ArrayList<>();
+    if (!isCopied
+        && (height >= firstRetainedHeight
+            || block.entries().stream()
+                .anyMatch(entry -> entry instanceof Entry.Debit && isUnconfirmed(entry)))) {
+      isCopied = true;
+      notes.add(new LogNote.Replacement(blocks.zone, height, EncodedBlock.encode(block).payload()));
+    }
+    notes.addAll(listEvidence(block, isCopied, last -> blocks.findRetainedEvidence(last) == null));
+    return notes;
+  }
+
+  private List<LogNote> listEvidence(
+      SignedBlock block, boolean isCopied, Predicate<IndexEntry> isSelected) {
+    long height = block.header().height();
+    List<LogNote> notes = new ArrayList<>();
     for (int index = 0; index < block.entries().size(); index++) {
       Entry entry = block.entries().get(index);
       IndexKey key = isCopied && !isConfirmedDebit(entry) ? null : findChainKey(entry);
-      if (key != null && isLast(key, height, index)) {
+      if (key != null
+          && isLast(key, height, index)
+          && isSelected.test(findLast(key).orElseThrow())) {
         IndexEntry last = findLast(key).orElseThrow();
         try {
           notes.add(

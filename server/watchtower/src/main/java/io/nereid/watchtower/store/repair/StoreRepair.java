@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +32,14 @@ public final class StoreRepair {
 
   private long lastIntactNanos;
 
-  public StoreRepair(StoreContext context, BlockFetcher fetcher, StoreOptions options) {
+  public StoreRepair(
+      StoreContext context,
+      BlockFetcher fetcher,
+      StoreOptions options,
+      Supplier<@Nullable Map<Integer, Long>> retainedHeights) {
     this.context = context;
     this.loop = context.environment().loop();
-    this.scrubber =
-        new StoreScrubber(
-            loop,
-            context.store(),
-            (from, to) -> restorers.values().forEach(it -> it.addRange(from, to)));
+    this.scrubber = new StoreScrubber(loop, context.store(), this::addDamagedRange);
 
     this.indexRepair = new IndexRepair(context, fetcher, options.flushRecords());
     // Damage that the start finds may be old, and a restart must not look recovered despite it.
@@ -54,7 +55,7 @@ public final class StoreRepair {
           "zone",
           Integer.toString(zone));
     }
-    this.archiveScrubber = new ArchiveScrubber(loop, context.store(), restorers);
+    this.archiveScrubber = new ArchiveScrubber(context, restorers, retainedHeights);
     metrics.registerCounter(
         "nereid_watchtower_rebuilt_index_runs_total",
         "Damaged or outdated index files that were rebuilt.",
@@ -86,6 +87,18 @@ public final class StoreRepair {
                 }
               }
             });
+  }
+
+  private void addDamagedRange(long fromPosition, long toPosition) {
+    restorers.values().forEach(restorer -> restorer.addRange(fromPosition, toPosition));
+    if (toPosition > context.store().getTrimPoint().position()) {
+      requestEvidencePass();
+    }
+  }
+
+  /** Restores the retained evidence that a damaged part of the log may have held. */
+  public void requestEvidencePass() {
+    archiveScrubber.requestEvidencePass();
   }
 
   public void tick() {

@@ -51,6 +51,7 @@ public final class LogTrimmer {
   private final BlockStore store;
   private final int localSegments;
   private final Supplier<@Nullable Map<Integer, Long>> retainedHeights;
+  private final Runnable onDamagedSegmentDeleted;
 
   /** The tasks whose last step failed, with the reason. */
   private final Map<TrimTask, String> failures = new LinkedHashMap<>();
@@ -65,12 +66,14 @@ public final class LogTrimmer {
   public LogTrimmer(
       StoreContext context,
       int localSegments,
-      Supplier<@Nullable Map<Integer, Long>> retainedHeights) {
+      Supplier<@Nullable Map<Integer, Long>> retainedHeights,
+      Runnable onDamagedSegmentDeleted) {
     this.context = context;
     this.loop = context.environment().loop();
     this.store = context.store();
     this.localSegments = localSegments;
     this.retainedHeights = retainedHeights;
+    this.onDamagedSegmentDeleted = onDamagedSegmentDeleted;
   }
 
   public void start() {
@@ -150,6 +153,7 @@ public final class LogTrimmer {
     private final long endPosition;
     private final Map<Integer, Long> firstRetainedHeights;
     private final List<ZoneTrimTask> zoneTasks;
+    private final NoteTrimTask noteTask;
     private final Deque<TrimTask> queue;
     private int runningCount;
     private long retainedBytes;
@@ -165,9 +169,10 @@ public final class LogTrimmer {
                       new ZoneTrimTask(
                           store, zone, firstRetainedHeights.containsKey(zone), endPosition))
               .toList();
+      this.noteTask = new NoteTrimTask(store, endPosition);
       this.queue = new ArrayDeque<>(zoneTasks);
       // First, since its sequential scan brings the segment into the page cache.
-      queue.addFirst(new NoteTrimTask(store, endPosition));
+      queue.addFirst(noteTask);
     }
 
     void startTasks() {
@@ -255,7 +260,15 @@ public final class LogTrimmer {
       }
       List<ZoneHead> heads =
           zoneTasks.stream().flatMap(task -> Stream.ofNullable(task.getHead())).toList();
-      store.trimLog(endPosition, heads, LogTrimmer.this::startTrimIfDue);
+      store.trimLog(
+          endPosition,
+          heads,
+          () -> {
+            if (noteTask.hasFoundDamage()) {
+              onDamagedSegmentDeleted.run();
+            }
+            startTrimIfDue();
+          });
     }
   }
 }

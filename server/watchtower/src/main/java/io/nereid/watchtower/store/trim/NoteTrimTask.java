@@ -25,12 +25,17 @@ final class NoteTrimTask implements TrimTask {
   private final TrimPoint start;
   private final long endPosition;
   private long position;
+  private boolean hasFoundDamage;
 
   NoteTrimTask(BlockStore store, long endPosition) {
     this.store = store;
     this.start = store.getTrimPoint();
     this.endPosition = endPosition;
     this.position = start.position();
+  }
+
+  boolean hasFoundDamage() {
+    return hasFoundDamage;
   }
 
   @Override
@@ -47,6 +52,7 @@ final class NoteTrimTask implements TrimTask {
     LogCursor cursor = new LogCursor(store.getLog(), position);
     while (cursor.getPosition() < Math.min(endPosition, position + STEP_BYTES)) {
       byte[] record = cursor.readNext();
+      hasFoundDamage |= record == null;
       LogNote note = record != null && LogNote.isNote(record) ? LogNote.decode(record) : null;
       if (note instanceof LogNote.Replacement(int zone, long height, Bytes payload)
           && height <= start.getHeight(zone)) {
