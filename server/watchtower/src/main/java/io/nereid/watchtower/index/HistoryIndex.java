@@ -50,6 +50,7 @@ public final class HistoryIndex {
   private final List<Run> obsoleteRuns = new ArrayList<>();
   private final Set<Run> lockedRuns = new HashSet<>();
   private final RunRebuilds rebuilds = new RunRebuilds();
+  private final PartialRebuilds partialRebuilds = new PartialRebuilds();
 
   /** The archived runs that are not in use, but that a view or the stored manifest may name. */
   private final List<Run> replacedArchivedRuns = new ArrayList<>();
@@ -171,6 +172,7 @@ public final class HistoryIndex {
     return new IndexView(
         frozenTable == null ? List.of(activeTable) : List.of(activeTable, frozenTable),
         runs,
+        partialRebuilds.copyByOriginal(),
         findSummary(),
         storage.archive());
   }
@@ -259,6 +261,16 @@ public final class HistoryIndex {
     return runs.isEmpty() ? List.of() : runs.getFirst().getDescriptor().lostBlocks();
   }
 
+  /** Returns the blocks without which some runs could be rebuilt only for the other zones. */
+  public List<LostBlock> listBlocksOfPartialRebuilds() {
+    return partialRebuilds.listLostBlocks();
+  }
+
+  /** Lets {@link #startRebuild} repeat the partial rebuilds that lacked {@code block}. */
+  public void markAvailable(LostBlock block) {
+    partialRebuilds.markAvailable(block);
+  }
+
   /** Returns how many runs of an earlier release await their rebuild. */
   public long countOutdatedRuns() {
     return runs.stream().filter(run -> run.getDescriptor().isOutdated()).count();
@@ -273,7 +285,8 @@ public final class HistoryIndex {
    * start. {@link #finishRebuild} or {@link #cancelRebuild} must follow.
    */
   public @Nullable RunBuilder startRebuild(int maxTableRecords) {
-    Run run = rebuilds.selectRun(runs, it -> !lockedRuns.contains(it));
+    Run run =
+        rebuilds.selectRun(runs, it -> !lockedRuns.contains(it) && !partialRebuilds.isCurrent(it));
     if (run == null) {
       return null;
     }
@@ -347,7 +360,10 @@ public final class HistoryIndex {
       loop.schedule(RETRY_DELAY, () -> installRebuiltRun(builder, output));
       return;
     }
-    if (needsRebuild(builder)) {
+    if (needsRebuild(builder) && output != null && builder.isPartial()) {
+      discardPartialRun(builder.getDamagedRun());
+      partialRebuilds.addRun(builder.getDamagedRun(), output);
+    } else if (needsRebuild(builder)) {
       rebuiltCount++;
       replaceRuns(List.of(builder.getDamagedRun()), output);
     } else if (output != null) {
@@ -362,10 +378,22 @@ public final class HistoryIndex {
     }
     runs.removeAll(inputs);
     inputs.forEach(rebuilds::removeProgress);
-    obsoleteRuns.addAll(inputs);
-    inputs.stream()
-        .filter(run -> run.getDescriptor().isArchived())
-        .forEach(replacedArchivedRuns::add);
+    inputs.forEach(this::discardPartialRun);
+    inputs.forEach(this::discardRun);
+  }
+
+  private void discardPartialRun(Run original) {
+    Run partial = partialRebuilds.removeRun(original);
+    if (partial != null) {
+      discardRun(partial);
+    }
+  }
+
+  private void discardRun(Run run) {
+    obsoleteRuns.add(run);
+    if (run.getDescriptor().isArchived()) {
+      replacedArchivedRuns.add(run);
+    }
   }
 
   void replaceSummary(Run newSummary) {
@@ -397,7 +425,8 @@ public final class HistoryIndex {
     replacedArchivedRuns.removeIf(run -> !run.isReferenced());
     return rebuilds.usesArchive()
         ? null
-        : Stream.concat(listRuns(true).stream(), replacedArchivedRuns.stream())
+        : Stream.concat(streamAllRuns(), replacedArchivedRuns.stream())
+            .filter(run -> run.getDescriptor().isArchived())
             .map(run -> run.getDescriptor().formatId())
             .collect(Collectors.toSet());
   }
@@ -420,7 +449,8 @@ public final class HistoryIndex {
   }
 
   private Stream<Run> streamAllRuns() {
-    return Stream.concat(runs.stream(), Stream.ofNullable(summary));
+    return Stream.of(runs.stream(), partialRebuilds.streamRuns(), Stream.ofNullable(summary))
+        .flatMap(stream -> stream);
   }
 
   void commitRuns() {
@@ -543,6 +573,7 @@ public final class HistoryIndex {
   /** Closes the files. No background work may be in flight. */
   public void close() {
     streamAllRuns().forEach(Run::release);
+    runs.forEach(partialRebuilds::removeRun);
     runs.clear();
     summary = null;
   }

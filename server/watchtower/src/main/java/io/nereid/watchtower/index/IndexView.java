@@ -5,6 +5,7 @@ import io.nereid.watchtower.archive.ObjectStore;
 import io.nereid.watchtower.index.IndexKey.Retention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,33 +21,66 @@ public final class IndexView implements AutoCloseable {
   /** Newest first. */
   private final List<EntrySource> archivedSources = new ArrayList<>();
 
-  private final List<Run> runs;
+  private final List<MemoryTable> tables;
+
+  /** Oldest first. */
+  private final List<Run> runs = new ArrayList<>();
+
+  private final Map<Run, Run> partialRuns;
   private final @Nullable Run summary;
   private final ObjectStore archive;
 
+  /** The view that was opened, which selects no zone. */
+  private final IndexView root;
+
   /**
    * {@code summary} has a suffix of each key of {@link Retention#LAST_IS_LOCAL} in the archived
-   * runs.
+   * runs. {@code partialRuns} has the runs of {@link PartialRebuilds} by their originals.
    */
-  IndexView(List<MemoryTable> tables, List<Run> runs, @Nullable Run summary, ObjectStore archive) {
-    this.runs = Stream.concat(runs.stream(), Stream.ofNullable(summary)).toList();
+  IndexView(
+      List<MemoryTable> tables,
+      List<Run> runs,
+      Map<Run, Run> partialRuns,
+      @Nullable Run summary,
+      ObjectStore archive) {
+    this.tables = tables;
+    this.partialRuns = partialRuns;
     this.summary = summary;
     this.archive = archive;
-    this.runs.forEach(Run::retain);
+    this.root = this;
+    addSources(runs);
+    streamRetainedRuns().forEach(Run::retain);
+  }
+
+  /** Shares the runs of {@code root} that answer for {@code zone}. */
+  private IndexView(IndexView root, int zone) {
+    this.tables = root.tables;
+    this.partialRuns = root.partialRuns;
+    this.archive = root.archive;
+    this.root = root;
+    addSources(root.runs.stream().map(run -> root.selectRun(run, zone)).toList());
+    this.summary = root.lacksZone(zone) ? null : root.summary;
+    if (root.lacksZone(zone)) {
+      archivedSources.set(archivedSources.size() - 1, new MissingSource(zone));
+    }
+  }
+
+  private void addSources(List<Run> selectedRuns) {
+    runs.addAll(selectedRuns);
     localSources.addAll(tables);
     for (Run run : runs.reversed()) {
       (run.getDescriptor().isArchived() ? archivedSources : localSources).add(run);
     }
   }
 
-  /** Shares the runs of {@code view}, except the oldest and the summary, which lack a zone. */
-  private IndexView(IndexView view, int lackingZone) {
-    this.runs = view.runs;
-    this.summary = null;
-    this.archive = view.archive;
-    localSources.addAll(view.localSources);
-    archivedSources.addAll(view.archivedSources);
-    archivedSources.set(archivedSources.size() - 1, new MissingSource(lackingZone));
+  private Run selectRun(Run original, int zone) {
+    Run partial = partialRuns.get(original);
+    return partial == null || partial.getDescriptor().lacksZone(zone) ? original : partial;
+  }
+
+  private Stream<Run> streamRetainedRuns() {
+    return Stream.of(runs.stream(), partialRuns.values().stream(), Stream.ofNullable(summary))
+        .flatMap(stream -> stream);
   }
 
   /** Stands for a run in the reads of a zone that it omits. */
@@ -70,11 +104,16 @@ public final class IndexView implements AutoCloseable {
 
   /** Returns the view for the keys of {@code zone}. It is valid until this one is closed. */
   public IndexView selectZone(int zone) {
-    return lacksZone(zone) ? new IndexView(this, zone) : this;
+    return lacksZone(zone) || !partialRuns.isEmpty() ? new IndexView(root, zone) : root;
+  }
+
+  /** Returns the view for the keys that name no zone. It uses no partial run. */
+  public IndexView selectAllZones() {
+    return root;
   }
 
   public boolean lacksZone(int zone) {
-    return !runs.isEmpty() && runs.getFirst().getDescriptor().lacksZone(zone);
+    return !root.runs.isEmpty() && root.runs.getFirst().getDescriptor().lacksZone(zone);
   }
 
   /** Throws if the absence of a key that names no zone proves nothing. */
@@ -212,6 +251,6 @@ public final class IndexView implements AutoCloseable {
 
   @Override
   public void close() {
-    runs.forEach(Run::release);
+    streamRetainedRuns().forEach(Run::release);
   }
 }

@@ -21,7 +21,7 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
    * @param isOutdated some records were derived by an earlier release, which omitted keys. The run
    *     is readable, and is rebuilt in the background.
    * @param lostBlocks the run answers nothing about their zones. Only the oldest archived run,
-   *     which is never merged, and its summary can have any.
+   *     which is never merged, its summary and {@link PartialRebuilds} can have any.
    */
   record Descriptor(
       long id,

@@ -71,12 +71,15 @@ public final class RunBuilder {
     return damagedRun.isDamaged() ? List.of() : damagedRun.getDescriptor().lostBlocks();
   }
 
-  /**
-   * Omits the zone of {@code block} from the new run, unless the old one has any use for that zone.
-   */
-  public boolean tryOmitZone(LostBlock block) {
+  /** Omits the zone of {@code block} from the new run. */
+  public void omitZone(LostBlock block) {
+    lostBlocks.add(block);
+  }
+
+  /** Returns whether the new run omits a zone for which the old one has any use. */
+  boolean isPartial() {
     Run.Descriptor old = damagedRun.getDescriptor();
-    return (old.isPlaceholder() || old.lacksZone(block.zone())) && lostBlocks.add(block);
+    return !old.isPlaceholder() && lostBlocks.stream().anyMatch(it -> !old.lacksZone(it.zone()));
   }
 
   /** The sequences of each key must ascend. */

@@ -63,6 +63,25 @@ class OutdatedRunTest {
     assertThat(Objects.requireNonNull(index.startRebuild(1)).getDamagedRun().isDamaged()).isTrue();
   }
 
+  @Test
+  void lostBlockKeepsARunOutdatedOnlyForItsOwnZone() {
+    HistoryIndex index = openOutdatedIndex(1 << 20);
+    RunBuilder builder = Objects.requireNonNull(index.startRebuild(1));
+    LostBlock lostBlock = new LostBlock(1, 7);
+    builder.addAll(createRecord(1));
+    builder.omitZone(lostBlock);
+    index.finishRebuild(builder);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    try (IndexView view = index.openView()) {
+      assertThat(view.selectZone(0).findLastOutdatedSequence(KEY, 1)).isZero();
+      assertThat(view.selectZone(0).selectZone(1).findLastOutdatedSequence(KEY, 1)).isOne();
+    }
+    assertThat(index.startRebuild(1)).isNull();
+    index.markAvailable(lostBlock);
+    assertThat(index.startRebuild(1)).isNotNull();
+  }
+
   private HistoryIndex openOutdatedIndex(long maxLocalBytes) {
     IndexStorage storage =
         new IndexStorage(

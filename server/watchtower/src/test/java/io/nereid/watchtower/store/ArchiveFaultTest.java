@@ -63,6 +63,7 @@ class ArchiveFaultTest {
   private Predicate<String> isUnreadable = _ -> false;
   private Predicate<String> isUnwritable = _ -> false;
   private boolean canList = true;
+  private long localIndexBytes;
 
   /** A bucket that fails the reads of some keys, as with status 500. */
   private final ObjectStore objects =
@@ -470,9 +471,6 @@ class ArchiveFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-lost-pack-blocks-index-rebuild.md",
-      withExceptions = AssertionError.class)
   void damagedRunsAreRebuiltForAnotherZoneDespiteALostPack() {
     loseAPack();
     bucket.listPaths().stream()
@@ -485,13 +483,75 @@ class ArchiveFaultTest {
     assertServesHistory(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialRebuildAnswersNothingAboutTheOmittedZoneUntilItsPackIsRestored(boolean isLocal) {
+    localIndexBytes = isLocal ? 1 << 30 : 0;
+    DiskImage packs = loseAPack();
+    SimulatedDrive drive = isLocal ? host.getDrive() : bucket;
+    String pattern = isLocal ? "/index/.*\\.run" : ".*/index/watchtower-0/.*";
+    host.crash();
+    drive.listPaths().stream().filter(path -> path.matches(pattern)).forEach(drive::deleteFile);
+    Transfer terms = getFirstTransfer();
+    PageQuery search = new PageQuery(terms.sender(), 1, 1, "unpaid", terms.recipient(), null);
+    PageQuery firstPage = new PageQuery(terms.sender(), 1, 1, null);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      host.start();
+      simulation.runFor(Duration.ofSeconds(60));
+      assertServesHistory(1);
+      assertThat(fixture.read(0, 0, history -> history.readStates(search))).isEmpty();
+      assertThat(fixture.read(0, 0, history -> history.readStates(firstPage))).isEmpty();
+      assertThat(fixture.read(0, 1, history -> history.findTransfer(Hash.ZERO) == null)).isEmpty();
+      assertThat(isDisqualified(host)).isTrue();
+      host.losePower();
+    }
+    host.start();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    packs.files().forEach(bucket::writeFile);
+    simulation.runFor(Duration.ofSeconds(90));
+    assertThat(getCheck("data_damaged")).isZero();
+    assertServesHistory(0);
+    assertServesHistory(1);
+    assertThat(
+            Stream.concat(host.getDrive().listPaths().stream(), bucket.listPaths().stream())
+                .filter(path -> path.matches("/index/.*\\.run|.*/index/watchtower-0/.*-1\\.part")))
+        .hasSize((int) getMetric("index_runs"));
+  }
+
+  @Test
+  void intactPagesOfADamagedRunStillAnswerForTheZoneOfALostPack() {
+    localIndexBytes = 1 << 30;
+    loseAPack();
+    SimulatedDrive drive = host.getDrive();
+    host.crash();
+    // The last page of each run.
+    drive
+        .copyImage()
+        .files()
+        .forEach(
+            (path, content) -> {
+              if (path.endsWith(".run") && content.size() > 4_096) {
+                drive.corruptByte(path, content.size() - 1);
+              }
+            });
+    host.start();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(isDisqualified(host)).isTrue();
+    assertServesHistory(1);
+    PageQuery search =
+        new PageQuery(
+            getFirstTransfer().sender(), 1, 1, "unpaid", getFirstTransfer().recipient(), null);
+    assertThat(fixture.read(0, 0, history -> history.readStates(search).states()))
+        .contains(List.of());
+  }
+
   @Test
   void indexThatOmitsAZoneAnswersNothingAboutItsArchivedBlocks() {
     DiskImage intactBucket = loseAPackAndTheIndex();
-    Transfer terms =
-        ((Entry.Debit) fixture.zones.getFirst().getBlock(1).entries().getFirst())
-            .transfer()
-            .terms();
+    Transfer terms = getFirstTransfer();
     PageQuery search = new PageQuery(terms.sender(), 1, 1, "unpaid", terms.recipient(), null);
 
     for (int startCount = 0; startCount < 2; startCount++) {
@@ -621,6 +681,12 @@ class ArchiveFaultTest {
     assertServesHistory(1);
   }
 
+  private Transfer getFirstTransfer() {
+    return ((Entry.Debit) fixture.zones.getFirst().getBlock(1).entries().getFirst())
+        .transfer()
+        .terms();
+  }
+
   private static boolean isDisqualified(Host watchtower) {
     return watchtower.getMetrics().getHealthChecks().listFailures().stream()
         .anyMatch(failure -> failure.check().equals("data_damaged") && failure.disqualifying());
@@ -656,7 +722,9 @@ class ArchiveFaultTest {
   }
 
   private void useBucket() {
-    fixture.options = OPTIONS.withSharedArchive(objects);
+    fixture.options =
+        new StoreOptions(48, 16 << 10, 0, SEGMENT_BYTES, 2, localIndexBytes)
+            .withSharedArchive(objects);
     fixture.watchtowers.forEach(Host::restart);
   }
 

@@ -85,9 +85,10 @@ public final class HistoryReader implements ZoneHistory {
 
   @Override
   public @Nullable Position findTransfer(Hash id) {
-    IndexEntry entry = index.findLast(keys.getTransferKey(id));
+    IndexView allZones = index.selectAllZones();
+    IndexEntry entry = allZones.findLast(keys.getTransferKey(id));
     if (entry == null) {
-      index.requireAllZones();
+      allZones.requireAllZones();
     }
     // The index keeps the transfers of zones that have moved to other watchtowers.
     return entry == null || !context.listAssignedZones().contains((int) entry.sequence())

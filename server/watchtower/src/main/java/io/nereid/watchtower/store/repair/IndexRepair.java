@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,8 @@ final class IndexRepair {
   private final BlockFetcher fetcher;
   private final List<Integer> assignedZones;
   private final int maxTableRecords;
+  private boolean isProbing;
+  private int probeIndex;
 
   IndexRepair(StoreContext context, BlockFetcher fetcher, int maxTableRecords) {
     this.loop = context.environment().loop();
@@ -46,6 +49,7 @@ final class IndexRepair {
   }
 
   void tick() {
+    probePartialRebuilds();
     RunBuilder builder = store.getIndex().startRebuild(maxTableRecords);
     if (builder != null) {
       waitForLostBlock(builder, 0);
@@ -57,9 +61,44 @@ final class IndexRepair {
     Runnable startScan =
         () -> scanNext(builder, new RunScan(builder, store.getLog(), store.getKeys()), List.of());
     List<LostBlock> awaited = builder.listAwaitedBlocks();
-    LostBlock block = awaited.isEmpty() ? null : awaited.get(probeCount % awaited.size());
-    if (block == null || !assignedZones.contains(block.zone())) {
+    if (awaited.isEmpty()) {
       startScan.run();
+      return;
+    }
+    probeBlock(
+        awaited.get(probeCount % awaited.size()),
+        isAvailable -> {
+          if (isAvailable) {
+            startScan.run();
+          } else {
+            loop.schedule(LOST_BLOCK_PERIOD, () -> waitForLostBlock(builder, probeCount + 1));
+          }
+        });
+  }
+
+  /** These wait without a builder, which would keep other runs from their rebuilds. */
+  private void probePartialRebuilds() {
+    List<LostBlock> awaited = store.getIndex().listBlocksOfPartialRebuilds();
+    if (isProbing || awaited.isEmpty()) {
+      return;
+    }
+    isProbing = true;
+    probeIndex = (probeIndex + 1) % awaited.size();
+    LostBlock block = awaited.get(probeIndex);
+    probeBlock(
+        block,
+        isAvailable -> {
+          if (isAvailable) {
+            store.getIndex().markAvailable(block);
+          }
+          loop.schedule(LOST_BLOCK_PERIOD, () -> isProbing = false);
+        });
+  }
+
+  /** {@code callback} receives whether a scan would get past {@code block} now. */
+  private void probeBlock(LostBlock block, Consumer<Boolean> callback) {
+    if (!assignedZones.contains(block.zone())) {
+      callback.accept(true);
       return;
     }
     AtomicBoolean isArchived = new AtomicBoolean();
@@ -76,14 +115,7 @@ final class IndexRepair {
                 block.zone(),
                 block.height(),
                 block.height(),
-                blocks -> {
-                  if (isArchived.get() || !blocks.isEmpty()) {
-                    startScan.run();
-                  } else {
-                    loop.schedule(
-                        LOST_BLOCK_PERIOD, () -> waitForLostBlock(builder, probeCount + 1));
-                  }
-                }));
+                blocks -> callback.accept(isArchived.get() || !blocks.isEmpty())));
   }
 
   private void scanNext(RunBuilder builder, RunScan scan, List<DecodedBlock> fetchedBlocks) {
@@ -211,7 +243,8 @@ final class IndexRepair {
         blocks -> {
           if (blocks.isEmpty()
               && scan.countFailedFetch(gap) >= MAX_FETCH_COUNT
-              && builder.tryOmitZone(new LostBlock(gap.zone(), gap.fromHeight()))) {
+              && gap.fromHeight() <= store.getTrimPoint().getHeight(gap.zone())) {
+            builder.omitZone(new LostBlock(gap.zone(), gap.fromHeight()));
             scan.skipZone(gap.zone());
             scanNext(builder, scan, List.of());
           } else if (blocks.isEmpty() || !store.hasCapacity()) {
