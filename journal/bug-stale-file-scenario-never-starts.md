@@ -1,14 +1,25 @@
-# The scenario `stale-file` failed before its first fault
+# The scenario `stale-file` failed before its first fault, and then on its own timeout
 
 **Found by** running every scenario. CI leaves this one out, since it takes over half an hour.
 
-**Cause.** It waited for two kinds of file that the archive had before it stored packs. dceecdca has the same list.
+**First cause.** It waited for two kinds of file that the archive had before it stored packs. dceecdca has the same list. It now waits for a pack and for an archived part of the index.
 
-**Fix.** It waits for a pack and for an archived part of the index.
+**Second cause.** The next run (`--rate 300 --seed 839201`) passed 76 faults, and then a watchtower did not serve a merchant's 63,515 credits within 120 s. That limit covered the read of a history that grows with each of
+the 16 passes. A copy of the scenario that repeated the fault `PARTLY_OLD` on the watchtower's files, and logged each page, failed in the same way, on 4 busy cores:
 
-**Test.** The scenario itself. `FileFaultTest.everyKindOfFileIsListed` pins the same names.
+| Credits | Pages | Failed or empty pages | Time |
+| --- | --- | --- | --- |
+| 9,785 | 54 | 0 | 15 s |
+| 27,298 | 94 | 0 | 27 s |
+| 44,444 | 179 | 0 | 52 s |
+| 71,441 | 431, up to credit 58,284 | 0 | 120 s, the limit |
 
-**Cost.** None.
+No page took more than 0.9 s. The first run's logs were not kept, so it is only inferred to have had this cause.
 
-**Open.** Its first run since (`--rate 300 --seed 839201`, on 6 cores of a machine with a load average of 60 to 110) passed 76 faults with no violation of P1 to P5. After the pass of partly old files on the stopped node,
-the watchtower did not serve a merchant's 63,515 credits within 120 s. Its logs were not kept, so a slow rebuild of the index cannot be told from one that had stopped. Repeat it with `--data-dir` on an idle machine.
+**Wrong guess.** That the resumable rebuild of the index had stopped.
+
+**Fix.** `Waits.waitForPages` gives the failed and empty pages of one read 120 s together, so a repair has as long as before. The pages that arrive are bounded only by their request's timeout.
+
+**Tests.** The scenario itself, and `WaitsTest`. `FileFaultTest` pins the names of the kinds, and makes each of them partly old on the simulator.
+
+**Cost.** The scenario no longer fails on slow reads.
