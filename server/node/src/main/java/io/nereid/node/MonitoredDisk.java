@@ -8,9 +8,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Disk} that knows which reads, writes and syncs have not returned. Thread-safe. */
+/** A {@link Disk} that knows which of its operations have not returned. Thread-safe. */
 final class MonitoredDisk implements Disk {
   private record Operation(String name, String path, long startNanos) {}
 
@@ -37,44 +39,52 @@ final class MonitoredDisk implements Disk {
         .max(Comparator.comparingLong(it -> now - it.startNanos))
         .map(
             it ->
-                "a %s of %s has not returned for %d s"
+                "%s of %s has not returned for %d s"
                     .formatted(it.name, it.path, Duration.ofNanos(now - it.startNanos).toSeconds()))
         .orElse(null);
   }
 
   @Override
   public DiskFile open(String name) {
-    return new MonitoredFile(disk.open(name), path + "/" + name);
+    return openFile(name, disk::open);
   }
 
   @Override
   public DiskFile openForReading(String name) {
-    return new MonitoredFile(disk.openForReading(name), path + "/" + name);
+    return openFile(name, disk::openForReading);
+  }
+
+  private DiskFile openFile(String name, Function<String, DiskFile> opener) {
+    String filePath = path + "/" + name;
+    return new MonitoredFile(
+        callMonitored("an open", filePath, () -> opener.apply(name)), filePath);
   }
 
   @Override
   public List<String> listFiles() {
-    return disk.listFiles();
+    return callMonitored("a listing", path, disk::listFiles);
   }
 
   @Override
   public void delete(String name) {
-    disk.delete(name);
+    runMonitored("a deletion", path + "/" + name, () -> disk.delete(name));
   }
 
   @Override
   public void rename(String source, String target) {
-    disk.rename(source, target);
+    runMonitored("a rename", path + "/" + source, () -> disk.rename(source, target));
   }
 
   @Override
   public void syncDirectory() {
-    runMonitored("sync", path, disk::syncDirectory);
+    runMonitored("a sync", path, disk::syncDirectory);
   }
 
   @Override
   public Disk openDirectory(String name) {
-    return new MonitoredDisk(disk.openDirectory(name), path + "/" + name, operations);
+    String childPath = path + "/" + name;
+    return new MonitoredDisk(
+        callMonitored("an open", childPath, () -> disk.openDirectory(name)), childPath, operations);
   }
 
   @Override
@@ -83,9 +93,19 @@ final class MonitoredDisk implements Disk {
   }
 
   private void runMonitored(String name, String target, Runnable operation) {
+    callMonitored(
+        name,
+        target,
+        () -> {
+          operation.run();
+          return true;
+        });
+  }
+
+  private <T> T callMonitored(String name, String target, Supplier<T> operation) {
     operations.put(Thread.currentThread(), new Operation(name, target, System.nanoTime()));
     try {
-      operation.run();
+      return operation.get();
     } finally {
       operations.remove(Thread.currentThread());
     }
@@ -102,32 +122,32 @@ final class MonitoredDisk implements Disk {
 
     @Override
     public long size() {
-      return file.size();
+      return callMonitored("a stat", filePath, file::size);
     }
 
     @Override
     public void read(long position, ByteBuffer destination) {
-      runMonitored("read", filePath, () -> file.read(position, destination));
+      runMonitored("a read", filePath, () -> file.read(position, destination));
     }
 
     @Override
     public void write(long position, ByteBuffer source) {
-      runMonitored("write", filePath, () -> file.write(position, source));
+      runMonitored("a write", filePath, () -> file.write(position, source));
     }
 
     @Override
     public void truncate(long size) {
-      file.truncate(size);
+      runMonitored("a truncation", filePath, () -> file.truncate(size));
     }
 
     @Override
     public void sync() {
-      runMonitored("sync", filePath, file::sync);
+      runMonitored("a sync", filePath, file::sync);
     }
 
     @Override
     public void close() {
-      file.close();
+      runMonitored("a close", filePath, file::close);
     }
   }
 }
