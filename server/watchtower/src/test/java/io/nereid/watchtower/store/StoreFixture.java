@@ -13,6 +13,7 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +123,9 @@ final class StoreFixture {
   /** For the next start of a watchtower. */
   StoreOptions options;
 
+  /** For the next start of a watchtower. */
+  UnaryOperator<Disk> diskWrapper = disk -> disk;
+
   private final SigningKey operatorKey;
   private final Map<NodeId, WatchtowerClient> clients = new HashMap<>();
   private final Map<NodeId, List<PublicReader>> readers = new HashMap<>();
@@ -178,7 +183,12 @@ final class StoreFixture {
         LedgerClient ledger = new LedgerClient(environment, genesis);
         List<PublicReader> opened =
             new WatchtowerStore(
-                    environment,
+                    new Environment(
+                        environment.loop(),
+                        environment.network(),
+                        diskWrapper.apply(environment.disk()),
+                        environment.router(),
+                        environment.metrics()),
                     genesis,
                     topologies.getOrDefault(node, topology),
                     ledger,

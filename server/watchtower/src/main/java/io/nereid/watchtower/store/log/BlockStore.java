@@ -92,7 +92,7 @@ public final class BlockStore {
     this.networkId = genesis.computeNetworkId();
     this.emptyBooks = Books.createEmpty(genesis.zones().size());
     this.options = options;
-    Disk archiveDirectory = disk.openDirectory("archive");
+    Disk archiveDirectory = new LazyDirectory(disk, "archive");
     this.logDirectory = new TieredDirectory(disk.openDirectory("blocks"), archiveDirectory);
     ObjectStore bucket = options.sharedArchive();
     this.objects =
@@ -107,6 +107,7 @@ public final class BlockStore {
     this.log = RecordLog.openTolerant(loop, logDirectory, identity, options.segmentBytes());
     this.trimIdentity = identity.resolve("trim-of-" + Long.toHexString(log.getId()));
     this.trimPoint = TrimPoint.readNewest(logDirectory, trimIdentity);
+    logDirectory.requireAllSegments(log, trimPoint.position());
     this.incompleteZones = new IncompleteZones(disk);
     requireSameArchive();
     // With the new name, later starts do not depend on the archive.
@@ -122,9 +123,11 @@ public final class BlockStore {
                 identity.resolve("index-of-" + Long.toHexString(log.getId()))));
     this.keys = new IndexKeys(index.getSalt());
     if (index.getCheckpoint().size() == 0) {
-      // The first release kept a part of its index there.
-      Disk oldIndex = archiveDirectory.openDirectory("index");
-      oldIndex.listFiles().forEach(oldIndex::delete);
+      if (logDirectory.isArchiveListed()) {
+        // The first release kept a part of its index there.
+        Disk oldIndex = archiveDirectory.openDirectory("index");
+        oldIndex.listFiles().forEach(oldIndex::delete);
+      }
     } else if (IndexBoundary.decode(index.getArchivedBoundary()).position()
         > trimPoint.position()) {
       LOG.error("{} is older than its index, which is built again", logDirectory);

@@ -12,12 +12,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The block log's directory, together with the segments that the first release moved to the archive
  * directory. Those take a descriptor only during a call. Thread-safe.
  */
 public final class TieredDirectory implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(TieredDirectory.class);
   private static final String SEGMENT_SUFFIX = ".log";
 
   private static final String FIRST_SEGMENT_NAME = "0000000000000000.log";
@@ -35,12 +39,25 @@ public final class TieredDirectory implements Disk {
   private final Set<String> archivedNames = ConcurrentHashMap.newKeySet();
   private volatile boolean isArchiveUsed;
 
+  /** Why the constructor could not list the archive, which is an outage. */
+  private @Nullable UncheckedIOException listingFailure;
+
   /** Throws {@link IllegalStateException}, and changes nothing, if the archive is not mounted. */
   public TieredDirectory(Disk local, Disk archive) {
     this.local = local;
     this.archive = archive;
-    archivedNames.addAll(listSegments(archive));
     List<String> localSegments = listSegments(local);
+    try {
+      archivedNames.addAll(listSegments(archive));
+    } catch (UncheckedIOException e) {
+      if (localSegments.isEmpty()
+          || !(localSegments.contains(FIRST_SEGMENT_NAME) || TrimPoint.existsIn(local))) {
+        throw createStartFailure(e);
+      }
+      listingFailure = e;
+      isArchiveUsed = TrimPoint.existsIn(local) && !local.listFiles().contains(UNARCHIVED_MARKER);
+      return;
+    }
     if (isMounted()) {
       markArchiveUsed();
     } else if (localSegments.isEmpty()
@@ -54,6 +71,31 @@ public final class TieredDirectory implements Disk {
                   + " empty file %s/%s, and its blocks are fetched from the other watchtowers")
               .formatted(archive, local, localSegments.getFirst(), archive, MOUNTED_MARKER));
     }
+  }
+
+  boolean isArchiveListed() {
+    return listingFailure == null;
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if the archive could not be listed, and the local segments
+   * start after {@code trimPosition}.
+   */
+  void requireAllSegments(RecordLog log, long trimPosition) {
+    if (listingFailure == null) {
+      return;
+    }
+    if (log.listSegmentStarts().getFirst() > trimPosition) {
+      throw createStartFailure(listingFailure);
+    }
+    LOG.warn("Starting without {}: {}", archive, listingFailure.getMessage());
+  }
+
+  private IllegalStateException createStartFailure(UncheckedIOException cause) {
+    return new IllegalStateException(
+        "%s may hold segments of %s, but cannot be listed. Repair or mount it (%s)"
+            .formatted(archive, local, cause.getMessage()),
+        cause);
   }
 
   /**
