@@ -51,9 +51,8 @@ public record Amounts(Genesis.Currency currency) {
     if (ambiguous.matches()) {
       if (separator == DecimalSeparator.UNKNOWN) {
         throw new MalformedException(
-            "amount '%s' is ambiguous: '%s' may separate thousands or decimals; write %s, or an amount such as %s"
-                .formatted(
-                    text, ambiguous.group(1), number.replaceAll("[.,]", ""), toDecimal(125)));
+            "amount '%s' is ambiguous: '%s' may separate thousands or decimals; write %s for thousands, or %s0 for decimals"
+                .formatted(text, ambiguous.group(1), number.replaceAll("[.,]", ""), number));
       }
       if (!isSeparator(ambiguous.group(1), separator)) {
         number = number.replace(ambiguous.group(1), "");

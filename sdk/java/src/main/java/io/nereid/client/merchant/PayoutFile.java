@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -37,6 +38,7 @@ public final class PayoutFile {
   private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
   private static final Pattern ARITHMETIC =
       Pattern.compile("[-+=][\\d. ()]+[-+*/][-+*/\\d. ()]+|=\\d+");
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cntrl}&&\\S]");
   private static final Pattern ERROR_VALUE =
       Pattern.compile("#(DIV/0!|N/A|NAME\\?|NUM!|REF!|VALUE!|#{2,})|Err:\\d{3}");
 
@@ -209,18 +211,27 @@ public final class PayoutFile {
               + cell
               + "' may have been rounded by a spreadsheet; format the column as a number with all its decimals");
     }
-    // Results have a decimal point, whatever the separator of the file that they came from.
+    // Results have a decimal point, whatever the separator of the file that they came from. An
+    // amount with more decimals than the currency's has been reformatted since.
+    boolean isResultAmount =
+        header.headings().equals(PayoutRun.RESULT_HEADINGS)
+            && !cell.contains(",")
+            && cell.replaceAll("^[^.]*|\\D", "").length() <= options.amounts.currency().decimals();
     return options.amounts.parse(
-        cell,
-        header.headings().equals(PayoutRun.RESULT_HEADINGS) && !cell.contains(",")
-            ? Amounts.DecimalSeparator.POINT
-            : options.decimalSeparator);
+        cell, isResultAmount ? Amounts.DecimalSeparator.POINT : options.decimalSeparator);
   }
 
   private String chooseReference(String cell, Address recipient) {
     if (SCIENTIFIC_NOTATION.matcher(cell).matches()) {
       throw new MalformedException(
           "reference '" + cell + "' was rounded by a spreadsheet; format the column as text");
+    }
+    // It is invisible, and would make a paid reference a new one.
+    Matcher control = CONTROL_CHARACTER.matcher(cell);
+    if (control.find()) {
+      throw new MalformedException(
+          "reference has the control character U+%04X; delete it"
+              .formatted(control.group().codePointAt(0)));
     }
     if (ERROR_VALUE.matcher(cell).matches()) {
       throw new MalformedException(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class PayoutLayout {
   /** An amount and the next cell, if a comma in one number may have separated them. */
   private static final String SPLIT_AMOUNT =
-      "[^\\d.]*(\\d{1,3},\\d{3}(\\.\\d+)?|[\\d. ]*\\d,\\d{1,%d})(\\h?([A-Z]{3}|\\p{Sc}))?";
+      "[^\\d.]*(\\d{1,3},\\d{3}(\\.\\d+)?|[\\d. ]*\\d,\\d{1,%d})\\h?(?<suffix>\\D*)";
+
+  /** What may follow an amount, besides a unit that {@link PayoutUnits} knows. */
+  private static final Pattern AMOUNT_SUFFIX =
+      Pattern.compile(
+          "|[A-Z]{3}|[\u5186\u5143\uc6d0]|(?iu:kr|z\u0142|k\u010d|ft|fr|rs|lei|\u0440\u0443\u0431)\\.?");
 
   private static final String SPLIT_THOUSANDS = ".*,\\d{3}\\.\\d{2,%d}\\D*";
 
@@ -112,7 +118,8 @@ final class PayoutLayout {
       return;
     }
     String joined = cells.get(index) + "," + cells.get(index + 1);
-    if (splitAmount.matcher(joined).matches()) {
+    Matcher split = splitAmount.matcher(joined);
+    if (split.matches() && isAmountSuffix(split.group("suffix"))) {
       String error =
           "the amount is '%s' or '%s'; quote it if it has a comma, and otherwise write its decimals"
               .formatted(cells.get(index), joined);
@@ -124,6 +131,10 @@ final class PayoutLayout {
       splitAmountError =
           Objects.requireNonNullElse(splitAmountError, "line " + line + ": " + error);
     }
+  }
+
+  private static boolean isAmountSuffix(String text) {
+    return AMOUNT_SUFFIX.matcher(text).matches() || PayoutUnits.isUnit(text);
   }
 
   /** Returns whether the row would be a payout too, if its amount included the next cell. */

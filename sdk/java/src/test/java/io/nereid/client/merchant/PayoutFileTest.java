@@ -119,6 +119,58 @@ class PayoutFileTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\u5186", " yen", " jpy", " Japanese yen", " kr."})
+  void rejectsSplitAmountWithAUnit(String unit) {
+    currency = new Genesis.Currency("JPY", 0);
+    assertThatThrownBy(() -> readPayments("recipient,amount,note\n@1,1,234" + unit, "bonus"))
+        .hasMessageContaining("the amount is '1' or '1,234" + unit + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12a", "12\u6708", "451 rent"})
+  void readsANumberWithOtherTextAfterAWholeAmount(String reference) throws IOException {
+    currency = new Genesis.Currency("JPY", 0);
+    assertThat(readPayments("recipient,amount,reference,note\n@1,500," + reference + ",x", null))
+        .containsExactly(new Payment(FIRST, 500, reference));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JPY, 0, 5000", "EUR, 2, 500000"})
+  void readsThousandsInEditedResultsByTheOption(String code, int decimals, long expected)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("results.csv"),
+            String.join(";", PayoutRun.RESULT_HEADINGS)
+                + "\n2;%s;5.000;salary;not_sent;false;;".formatted(FIRST));
+    Amounts amounts = new Amounts(new Genesis.Currency(code, decimals));
+
+    assertThat(
+            PayoutFile.read(
+                file,
+                new PayoutFile.Options(
+                    amounts, Amounts.DecimalSeparator.COMMA, StandardCharsets.UTF_8, null)))
+        .extracting(PayoutRow::payment)
+        .containsExactly(new Payment(FIRST, expected, "salary"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\0b", "\u001b[31ma\u001b[0m"})
+  void rejectsReferenceWithAControlCharacter(String reference) {
+    assertThatThrownBy(() -> readPayments("recipient,amount,reference\n@1,5," + reference, null))
+        .hasMessageContaining("line 2: reference has the control character");
+  }
+
+  @Test
+  void ambiguousAmountNamesASpellingForEachReading() throws IOException {
+    currency = new Genesis.Currency("KWD", 3);
+    assertThatThrownBy(() -> readPayments("recipient,amount,reference\n@1,12.250,a", null))
+        .hasMessageContaining("write 12250 for thousands, or 12.2500 for decimals");
+    assertThat(readPayments("recipient,amount,reference\n@1,12.2500,a", null))
+        .containsExactly(new Payment(FIRST, 12_250, "a"));
+  }
+
   @Test
   void readsANumberAfterThreeDecimalsByTheSeparator() throws IOException {
     Amounts amounts = new Amounts(new Genesis.Currency("KWD", 3));
