@@ -455,11 +455,13 @@ paths:
       description: >-
         Read the terms of payments to this channel that the ledger may have delivered, by id or by reference.
         Only a credit or a ledger event with a transfer's id shows that it was delivered.
+        With receipts_from, read the receipts of this channel's settled credits that were filed while its zone was silent or sealed.
       security: [{ readToken: [] }]
       parameters:
         - $ref: '#/components/parameters/address'
         - { name: id, in: query, description: A transfer's id., schema: { type: string } }
         - { name: reference, in: query, description: The first 100 transfers with the same canonical reference. Only for the owner's token., schema: { type: string } }
+        - { name: receipts_from, in: query, description: 'The index of the first of up to 100 receipts, from 0, in the order of filing. Only for the owner''s token.', schema: { type: integer } }
         - { name: credit, in: query, description: With id and a delegate's token. The hexadecimal form of the credit's Countersignature., schema: { type: string } }
       responses:
         '200':

@@ -1,6 +1,7 @@
 package io.nereid.ledger;
 
 import io.nereid.ledger.contract.ClaimVerifier;
+import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.api.ClaimResult;
@@ -135,11 +136,19 @@ final class ClaimIntake {
     }
   }
 
-  /** Returns {@code result}, having kept the terms of the debits that a delivery may follow. */
+  /**
+   * Returns {@code result}, having kept the terms of the debits that a delivery may follow, and the
+   * other receipts of payees whose zone may be lost.
+   */
   private ClaimResult storeTransfers(Claim verified, ClaimResult result) {
     if (result.status() == ClaimResult.Status.QUEUED) {
+      ContractReader reader = chain.createReader();
+      listReceipts(verified)
+          .filter(receipt -> reader.isSilentOrSealed(receipt.terms().recipient().zone()))
+          .filter(receipt -> !reader.isUnsettled(receipt.debit()))
+          .forEach(chain.getTransfers()::addReceipt);
       listDebits(verified)
-          .filter(chain.createReader()::isUnsettled)
+          .filter(reader::isUnsettled)
           .forEach(
               debit ->
                   chain
@@ -147,6 +156,14 @@ final class ClaimIntake {
                       .addTransfer(debit.transfer().id(), IncomingTransfer.of(debit)));
     }
     return result;
+  }
+
+  private static Stream<Receipt> listReceipts(Claim claim) {
+    return switch (claim) {
+      case Claim.Payments payments -> payments.receipts().stream();
+      case Claim.Received received -> Stream.of(received.receipt());
+      default -> Stream.empty();
+    };
   }
 
   private static Stream<DebitEvidence> listDebits(Claim claim) {

@@ -12,10 +12,12 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
@@ -24,16 +26,19 @@ import io.nereid.runtime.http.Router;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * {@code GET /v1/incoming-transfers/{address}}, with which a payee learns the payer and the
- * reference of a delivery. The ledger knows no revocations, so a delegate must also show the zone's
- * signature of the credit, which no zone gives to a revoked one. Owned by the event loop.
+ * reference of a delivery, and the receipts that others have filed for it. The ledger knows no
+ * revocations, so a delegate must also show the zone's signature of the credit, which no zone gives
+ * to a revoked one. Owned by the event loop.
  */
 final class IncomingTransfersRoute implements Router.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(IncomingTransfersRoute.class);
@@ -83,12 +88,18 @@ final class IncomingTransfersRoute implements Router.Handler {
   private List<Long> findPositions(Address payee, Map<String, String> query) {
     String id = query.get("id");
     String reference = query.get("reference");
-    if (id != null && reference == null) {
+    String receiptIndex = query.get("receipts_from");
+    if (Stream.of(id, reference, receiptIndex).filter(Objects::nonNull).count() != 1) {
+      throw new MalformedException(
+          "the query needs exactly one of id, reference and receipts_from");
+    } else if (id != null) {
       return store.findById(Hash.parse(id));
-    } else if (id == null && reference != null) {
+    } else if (reference != null) {
       return store.findByReference(payee, reference);
     }
-    throw new MalformedException("the query needs exactly one of id and reference");
+    return store.findReceipts(
+        payee,
+        Ranges.parse("receipts_from", Objects.requireNonNull(receiptIndex), 0, Integer.MAX_VALUE));
   }
 
   private static CreditProof parseProof(Map<String, String> query) {
@@ -118,12 +129,18 @@ final class IncomingTransfersRoute implements Router.Handler {
         new EvidenceVerifier(head.toRegistry().acceptRetiredKeys())
             .verifyCountersignature(proof.id, payee, proof.signature);
       }
+      List<TransferStore.Entry> entries = positions.stream().map(store::readEntry).toList();
+      List<Receipt> receipts =
+          entries.stream()
+              .flatMap(entry -> Stream.ofNullable(entry.receipt()))
+              .filter(receipt -> receipt.terms().recipient().equals(payee))
+              .toList();
       List<IncomingTransfer> transfers =
-          positions.stream()
-              .map(store::readTransfer)
+          entries.stream()
+              .flatMap(entry -> Stream.ofNullable(entry.transfer()))
               .filter(transfer -> transfer.terms().recipient().equals(payee))
               .toList();
-      return () -> Responses.sendJson(exchange, new IncomingTransfer.Matches(transfers));
+      return () -> Responses.sendJson(exchange, new IncomingTransfer.Matches(transfers, receipts));
     } catch (VerificationException e) {
       return () ->
           Responses.sendError(exchange, ApiError.of(ErrorCode.UNAUTHORIZED, "" + e.getMessage()));

@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
@@ -15,24 +16,33 @@ import io.nereid.runtime.disk.RecordLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The terms of the transfers that the ledger may deliver, for their payees. Instructions omit the
- * reference, and the contract never reads this store. Owned by the event loop.
+ * The terms of the transfers that the ledger may deliver, and the receipts that may raise an exit
+ * from a lost zone, for their payees. Instructions omit the reference, and the contract never reads
+ * this store. Owned by the event loop.
  */
 final class TransferStore {
   /** Bounds an answer. Any payer can add a transfer with a reference. */
   private static final int MAX_MATCHES = 100;
 
-  private static final Codec<IncomingTransfer> CODEC =
-      Codec.of(IncomingTransfer.class).withVersion(1);
+  /** Bounds the heap and the start's replay. Anyone can file old receipts. */
+  private static final int MAX_RECEIPTS = 250_000;
+
+  /** Exactly one component is present. */
+  record Entry(@Nullable IncomingTransfer transfer, @Nullable Receipt receipt) {}
+
+  private static final Codec<Entry> CODEC = Codec.of(Entry.class).withVersion(1);
 
   private final RecordLog log;
   private final RowTable positionsById;
 
   /** The key is the hash of a recipient and a reference, and then the index of the match. */
   private final RowTable positionsByReference;
+
+  private final ReceiptIndex receipts;
 
   /** The tasks that wait for {@link #syncAndRun}, or null if none is in progress. */
   private @Nullable List<Runnable> deferredWriters;
@@ -42,11 +52,12 @@ final class TransferStore {
     TableSet tables = new TableSet(TableSet.Snapshot.EMPTY);
     this.positionsById = tables.openRowTable(2, 1);
     this.positionsByReference = tables.openRowTable(3, 1);
+    this.receipts = new ReceiptIndex(tables);
     this.log = RecordLog.open(loop, directory, identity);
-    log.replay(0, (position, record) -> indexTransfer(CODEC.decode(record), position));
+    log.replay(0, (position, record) -> indexEntry(CODEC.decode(record), position));
   }
 
-  /** Runs {@code writer}, which may call {@link #addTransfer}, unless or after a sync blocks it. */
+  /** Runs {@code writer}, which may add entries, unless or after a sync blocks it. */
   void runWriter(Runnable writer) {
     if (deferredWriters == null) {
       writer.run();
@@ -73,8 +84,19 @@ final class TransferStore {
 
   void addTransfer(Hash id, IncomingTransfer transfer) {
     if (findById(id).isEmpty()) {
-      indexTransfer(transfer, log.append(CODEC.encode(transfer)));
+      appendEntry(new Entry(transfer, null));
     }
+  }
+
+  void addReceipt(Receipt receipt) {
+    if (receipts.getCount() < MAX_RECEIPTS && !receipts.contains(receipt)) {
+      appendEntry(new Entry(null, receipt));
+    }
+  }
+
+  /** Returns the positions of a page of the receipts of {@code payee}, in the order of arrival. */
+  List<Long> findReceipts(Address payee, long fromIndex) {
+    return receipts.listPositions(payee, fromIndex, MAX_MATCHES);
   }
 
   /** Returns the position of the transfer {@code id}, or none. */
@@ -89,8 +111,20 @@ final class TransferStore {
   }
 
   /** Blocks. Any thread may call it. */
-  IncomingTransfer readTransfer(long position) {
+  Entry readEntry(long position) {
     return CODEC.decode(log.read(position));
+  }
+
+  private void appendEntry(Entry entry) {
+    indexEntry(entry, log.append(CODEC.encode(entry)));
+  }
+
+  private void indexEntry(Entry entry, long position) {
+    if (entry.transfer != null) {
+      indexTransfer(entry.transfer, position);
+    } else {
+      receipts.addReceipt(Objects.requireNonNull(entry.receipt), position);
+    }
   }
 
   private List<Long> listMatches(Hash key) {

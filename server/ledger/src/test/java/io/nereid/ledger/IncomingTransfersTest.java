@@ -16,6 +16,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpRequest;
@@ -23,10 +24,12 @@ import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger keeps the terms of the transfers that it may deliver. Alice pays Bob. */
 class IncomingTransfersTest {
@@ -85,12 +88,7 @@ class IncomingTransfersTest {
   void servesADelegateOnlyWithTheCreditsSignature() {
     DebitEvidence debit = includeDebit();
     DebitEvidence other = zoneA.signDebit(ALICE, bob, 1).debit();
-    ReadAuthorization token =
-        signToken(
-            bob,
-            MALLORY,
-            Delegation.sign(
-                new Delegation.Terms(networkId, bob, MALLORY.getPublicKey(), Long.MAX_VALUE), BOB));
+    ReadAuthorization token = signDelegateToken();
 
     assertThat(listTransfers(token, createDelegateQuery(debit, debit)))
         .containsExactly(IncomingTransfer.of(debit));
@@ -101,6 +99,72 @@ class IncomingTransfersTest {
                 Map.of("reference", debit.terms().reference())))
         .map(query -> send(token, query).status())
         .containsOnly(401);
+  }
+
+  @Test
+  void listsEachReceiptOfALostZoneOnceAcrossACrash() {
+    List<Receipt> receipts = IntStream.range(0, 101).mapToObj(_ -> signReceipt(bob)).toList();
+    Receipt other = signReceipt(zoneB.getAddress(MALLORY));
+    loseZoneOfBob();
+    includeClaim(new Claim.Payments(List.of(), receipts.subList(0, 60)));
+    includeClaim(new Claim.Received(other));
+    includeClaim(new Claim.Payments(List.of(), receipts.subList(50, 101)));
+    cluster.ledger.crash();
+    cluster.ledger.start();
+    cluster.waitForBlocks(1);
+
+    assertThat(listReceipts(0)).isEqualTo(receipts.subList(0, 100));
+    assertThat(listReceipts(100)).isEqualTo(receipts.subList(100, 101));
+    assertThat(listReceipts(101)).isEmpty();
+    assertThat(send(signDelegateToken(), Map.of("receipts_from", "0")).status()).isEqualTo(401);
+  }
+
+  /** The countersignature was lost, so a watchtower's claim of the debit stands in for it. */
+  @ExpectedToFail(
+      value = "journal/bug-credit-by-receipt-has-no-event.md",
+      withExceptions = AssertionError.class)
+  @Test
+  void servesACreditOfALostZoneThatHasNoReceipt() {
+    DebitEvidence debit = signReceipt(bob).debit();
+    loseZoneOfBob();
+    List<ClaimResult> results =
+        cluster.await(
+            callback ->
+                cluster.client.submit(
+                    List.of(new Claim.Payments(List.of(debit), List.of())), callback));
+    if (!results.equals(List.of(ClaimResult.QUEUED))) {
+      throw new IllegalStateException("results are " + results + ", expected one queued claim");
+    }
+    cluster.waitForBlocks(1);
+
+    assertThat(listTransfers(signToken(bob, BOB, null), createQuery(debit))).isNotEmpty();
+  }
+
+  private Receipt signReceipt(Address payee) {
+    return zoneB.signReceipt(zoneA.signDebit(ALICE, payee, 1).debit());
+  }
+
+  /** Settles both zones' books, and runs until the fallback of Bob's. */
+  private void loseZoneOfBob() {
+    includeClaim(zoneA.signBooks());
+    includeClaim(zoneB.signBooks());
+    includeClaim(fixture.signDeposit(bob, 1));
+    includeClaim(fixture.signExit(zoneB, BOB, null, null));
+    cluster.waitForBlocks(2L * cluster.genesis.challengeWindow() + 2);
+  }
+
+  private List<Receipt> listReceipts(int fromIndex) {
+    return send(signToken(bob, BOB, null), Map.of("receipts_from", "" + fromIndex))
+        .decodeJson(IncomingTransfer.Matches.class)
+        .receipts();
+  }
+
+  private ReadAuthorization signDelegateToken() {
+    return signToken(
+        bob,
+        MALLORY,
+        Delegation.sign(
+            new Delegation.Terms(networkId, bob, MALLORY.getPublicKey(), Long.MAX_VALUE), BOB));
   }
 
   private DebitEvidence includeDebit() {

@@ -5,14 +5,17 @@ import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Event;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.LedgerCredits;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.Sql;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditRecord;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Writes each credit's event. The event, an automatic refund and the cursor commit together. */
@@ -27,7 +30,8 @@ record CreditRecorder(
     List<InvoiceMatcher.Match> matches = matcher.takeMatches();
     List<OutgoingPayment> refunds = new ArrayList<>();
     List<Event> events = new ArrayList<>();
-    for (InvoiceMatcher.Match match : matches) {
+    List<InvoiceMatcher.Match> unreported = listUnreported(matches);
+    for (InvoiceMatcher.Match match : unreported) {
       HistoryEntry payment = match.payment();
       OutgoingPayment refund = null;
       if (config.refundsAutomatically(match.type())) {
@@ -40,7 +44,7 @@ record CreditRecorder(
       events.add(Event.ofCredit(match.type(), payment, match.invoice(), refund));
     }
     Function<Sql, List<Event>> resolveEvents =
-        deliveries.prepareEvents(events, listPossibleDeliveries(matches));
+        deliveries.prepareEvents(events, listPossibleDeliveries(unreported));
     Instant now = zone.getNetworkTime();
     lease.runFenced(
         sql -> {
@@ -66,6 +70,19 @@ record CreditRecorder(
         });
     matcher.acceptRecorded(matches.getLast().payment().sequence());
     eventSignal.notifyWaiter();
+  }
+
+  /** Omits credits that were reported from the ledger, unless one has only now paid an invoice. */
+  private List<InvoiceMatcher.Match> listUnreported(List<InvoiceMatcher.Match> matches) {
+    List<HistoryEntry> payments = matches.stream().map(InvoiceMatcher.Match::payment).toList();
+    Set<Hash> reportedIds =
+        lease.database().call(sql -> new LedgerCredits(sql).findReportedIds(payments));
+    return matches.stream()
+        .filter(
+            match ->
+                match.type() == Event.Type.INVOICE_PAID
+                    || !reportedIds.contains(match.payment().id()))
+        .toList();
   }
 
   private List<HistoryEntry> listPossibleDeliveries(List<InvoiceMatcher.Match> matches) {

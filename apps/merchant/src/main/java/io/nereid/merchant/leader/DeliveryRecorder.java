@@ -56,6 +56,27 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
     };
   }
 
+  /**
+   * Returns the work that pays the invoices of {@code payments}, which their zone has credited, and
+   * returns their events. Those have the ids that the credit chain would have given them.
+   */
+  Function<Sql, List<Event>> prepareReceiptEvents(List<HistoryEntry> payments) {
+    List<Delivery> deliveries =
+        payments.stream()
+            .map(payment -> createDelivery(payment, Instant.parse(payment.time()).toEpochMilli()))
+            .toList();
+    return sql ->
+        matchInvoices(new Invoices(sql), deliveries).stream()
+            .map(
+                event ->
+                    Event.ofCredit(
+                        event.type(),
+                        Objects.requireNonNull(event.payment()),
+                        event.invoice(),
+                        null))
+            .toList();
+  }
+
   void retryLookups() throws InterruptedException {
     Instant now = zone.getNetworkTime();
     List<HistoryEntry> deposits =
@@ -96,11 +117,9 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
     for (HistoryEntry deposit : deposits) {
       IncomingTransfer transfer = result.transfers().get(deposit.id());
       if (transfer != null) {
-        String reference = References.canonicalize(transfer.terms().reference());
         deliveries.add(
-            new Delivery(
+            createDelivery(
                 deposit.withTerms(transfer.terms()),
-                lease.database().canStore(reference) ? reference : null,
                 // The clock of a sealed zone has stopped, so the payer's zone dates the payment.
                 deposit.type() == HistoryEntry.Type.LEDGER_CREDIT
                     ? transfer.signedAt()
@@ -108,6 +127,12 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
       }
     }
     return deliveries;
+  }
+
+  private Delivery createDelivery(HistoryEntry payment, long timeMillis) {
+    String reference = References.canonicalize(payment.reference());
+    return new Delivery(
+        payment, lease.database().canStore(reference) ? reference : null, timeMillis);
   }
 
   private static List<Event> matchInvoices(Invoices invoices, List<Delivery> deliveries) {

@@ -7,6 +7,7 @@ import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.store.Event;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.LedgerCredits;
 import io.nereid.merchant.store.Sql;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.core.Address;
@@ -67,6 +68,7 @@ record LedgerCreditRecorder(
         sql -> {
           Events events = new Events(sql);
           events.appendEvents(resolveEvents.apply(sql), zone.getNetworkTime());
+          new LedgerCredits(sql).insertCredits(unreported);
           events.saveLedgerCursor(height);
         });
     eventSignal.notifyWaiter();
@@ -109,10 +111,14 @@ record LedgerCreditRecorder(
 
   /** The ledger stores neither the payer nor the reference. */
   private HistoryEntry createEntry(LedgerBlock block, Hash id, long amount) {
+    return createEntry(connection, block.head().signedHeader().header().time(), id, amount);
+  }
+
+  static HistoryEntry createEntry(Connection connection, long timeMillis, Hash id, long amount) {
     return new HistoryEntry(
         HistoryEntry.Type.LEDGER_CREDIT,
         0,
-        Instant.ofEpochMilli(block.head().signedHeader().header().time()).toString(),
+        Instant.ofEpochMilli(timeMillis).toString(),
         id,
         null,
         "",

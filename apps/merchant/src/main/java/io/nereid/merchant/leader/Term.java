@@ -58,6 +58,9 @@ record Term(
         "ledger-credit-recorder",
         new LedgerCreditRecorder(config, lease, feed.getConnection(), deliveries, zone, eventSignal)
             ::recordCredits);
+    workers.startWorker(
+        "receipt-recorder",
+        new ReceiptRecorder(config, feed.getConnection(), deliveries)::recordReceipts);
     workers.startWorker("expiry", new InvoiceExpiry(lease, zone, eventSignal)::expireInvoices);
     workers.startWorker("pruning", this::pruneEvents);
 

@@ -50,3 +50,6 @@ UPDATE outgoing_payments SET is_unmarked_retry = TRUE WHERE kind = 'REFUND' AND 
 -- The creation time of an invoice whose prior_credit_sequence the zone could not confirm, or 0.
 ALTER TABLE invoices ADD COLUMN not_before BIGINT NOT NULL DEFAULT 0;
 CREATE INDEX unconfirmed_invoices ON invoices (not_before) WHERE not_before > 0;
+
+-- The credits that were reported from the ledger. A watchtower that returns may have them in the chain.
+CREATE TABLE ledger_credits (id TEXT PRIMARY KEY);

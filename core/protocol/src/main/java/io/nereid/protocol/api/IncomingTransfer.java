@@ -4,6 +4,7 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.Receipt;
 import java.util.List;
 
 /**
@@ -13,7 +14,7 @@ import java.util.List;
  */
 public record IncomingTransfer(Transfer terms, long signedAt) {
   /** The answer to {@code GET /v1/incoming-transfers/{address}}. */
-  public record Matches(List<IncomingTransfer> transfers) {}
+  public record Matches(List<IncomingTransfer> transfers, List<Receipt> receipts) {}
 
   public static IncomingTransfer of(DebitEvidence debit) {
     return new IncomingTransfer(debit.terms(), debit.inclusion().header().time());

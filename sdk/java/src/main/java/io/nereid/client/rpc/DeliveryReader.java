@@ -9,6 +9,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
 import java.util.List;
@@ -89,6 +90,15 @@ public final class DeliveryReader {
                     : CompletableFuture.completedFuture(List.of()));
   }
 
+  /**
+   * Returns a page of the receipts that were filed while the channel's zone was silent or sealed,
+   * in the order of their arrival. The caller verifies them. It needs the owner's key.
+   */
+  public CompletableFuture<List<Receipt>> listReceipts(long fromIndex, Duration timeout) {
+    return fetchMatches(Map.of("receipts_from", Long.toString(fromIndex)), timeout)
+        .thenApply(IncomingTransfer.Matches::receipts);
+  }
+
   /** The zone answers while the ledger is down, and the other nodes while the zone is. */
   private CompletableFuture<LedgerHead> fetchHead() {
     return network
@@ -113,11 +123,16 @@ public final class DeliveryReader {
             });
   }
 
-  /** A ledger of an earlier release lacks the route, and holds no terms. */
   private CompletableFuture<List<IncomingTransfer>> fetchTransfers(
       Map<String, String> query, Duration timeout) {
+    return fetchMatches(query, timeout).thenApply(IncomingTransfer.Matches::transfers);
+  }
+
+  /** A ledger of an earlier release lacks the route, and holds no terms. */
+  private CompletableFuture<IncomingTransfer.Matches> fetchMatches(
+      Map<String, String> query, Duration timeout) {
     return Futures.emptyOn(ErrorCode.NOT_FOUND, ledger.getIncomingTransfers(query, timeout))
-        .thenApply(found -> found.map(IncomingTransfer.Matches::transfers).orElse(List.of()));
+        .thenApply(found -> found.orElse(new IncomingTransfer.Matches(List.of(), List.of())));
   }
 
   private static String formatSignature(CreditEvidence credit) {
