@@ -17,5 +17,4 @@ A follower reports no readiness before its first head.
 **Cost.** One file, one sync for each change of the registry, and topic 52 from peer protocol 3 on. If no other replica of this release has a head, as early
 in an upgrade, a leader that restarted during a ledger outage credits no cross-zone payment until the ledger returns.
 
-**Not chosen.** The head could be an entry of the replicated log, which would change the log and the snapshot. Without that, a replica whose disk was replaced
-or restored can be confirmed by a peer that also missed the change, while the third is unreachable. It then has the keys that this peer would lead with.
+**Later.** A peer could still confirm [an outdated head](bug-peer-confirms-old-keys.md). That fix writes the file for every head.

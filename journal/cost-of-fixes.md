@@ -52,6 +52,7 @@ The zones' rules have version 3, for a [collision-resistant digest](bug-state-di
 - The merchant server pays nothing after a start until its zone answers.
 - A lookup of an unpaid reference is `unknown` for 40 s after a restore or a copy of the store, and so is a payment above the balance.
 - While the ledger is down, credit streams and statements wait at a deposit that may be a delivered payment.
+- A new leader that does not reach the ledger credits no cross-zone payment until a replica supplies a head as new as its zone's log. Each replica writes its `key-registry` once for each ledger block.
 - After a restore of the merchant's database, its queued payments need a retry.
 - Once its state exceeds half of its heap, the ledger reads and writes a page file on its event loop.
 - Each group replica copies up to 1 GiB of blocks once, and keeps them.

@@ -71,6 +71,7 @@ public final class GroupNode {
     ReadinessProbe.start(group, () -> node.replica);
     RecoveryProbe.start(group.zones().getFirst(), () -> node.findReplica(group.getFirstZone()));
     group.ledger().followHead(node::onLedgerHead);
+    group.registryStore().setPeerHeadListener(node::onPeerHead);
     return node;
   }
 
@@ -110,13 +111,25 @@ public final class GroupNode {
   private void onLedgerHead(LedgerHead head) {
     group.topology().requireZones(head);
     group.registryStore().onLedgerHead(head);
+    refreshKeys(head);
+    replica.onLedgerHead(head);
+  }
+
+  /** Applies only until the ledger's first head, since a leader's zone must be in that head. */
+  private void onPeerHead(LedgerHead head) {
+    if (group.ledger().getHead() == null) {
+      refreshKeys(head);
+    }
+  }
+
+  private void refreshKeys(LedgerHead head) {
     int logGeneration = group.keyring().refreshKeys(head);
     if (logGeneration > replica.getLogGeneration()) {
       replica.stop();
       writeLogGeneration(logGeneration);
       replica = startReplica(logGeneration);
     }
-    replica.onLedgerHead(head);
+    replica.onKeysRefreshed();
   }
 
   private GroupReplica startReplica(int logGeneration) {

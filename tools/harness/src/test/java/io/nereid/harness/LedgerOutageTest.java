@@ -35,6 +35,7 @@ class LedgerOutageTest extends ZoneFixture {
   }
 
   private static final String REGISTRY_PATH = "/key-registry";
+  private static final int REGISTRY_TOPIC_ID = 52;
 
   private final Host ledgerHost = simulation.getHost(NodeId.LEDGER);
   private final List<Host> recipientReplicas = cluster.listReplicas(1);
@@ -62,26 +63,30 @@ class LedgerOutageTest extends ZoneFixture {
   void restartedReplicasCreditNothingThatARetiredKeySigned(StoredKeys storedKeys) {
     restartRecipientAfterKeyReplacement(storedKeys);
 
-    SignedTransfer transfer = SignedTransfer.sign(bob.sign(carol, 5_000).terms(), bob.key);
-    MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {Leaves.hashDebit(transfer.id(), 1)});
-    long height = sentBlocks.lastKey() + 1;
-    Hash networkId = transfer.terms().networkId();
-    BlockHeader header =
-        new BlockHeader(networkId, 0, 0, height, Hash.ZERO, 0, 0, 0, 1, tree.getRoot(), Hash.ZERO);
-    DebitSegment segment =
-        new DebitSegment(
-            header.sign(cluster.getZoneKey(0, 0)), tree.prove(List.of(0)), 1, List.of(transfer));
-    waitForLeader(0)
-        .getEnvironment()
-        .network()
-        .send(
-            cluster.waitForLeader(1),
-            LinkUpdate.TOPIC,
-            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
-    simulation.runFor(Duration.ofSeconds(1));
+    assertRetiredKeyIsRefused();
+  }
 
-    assertThat(cluster.findStatus(cluster.waitForLeader(1)).orElseThrow().titlesTotal())
-        .hasToString("0");
+  @Test
+  void replacedDiskTakesNoOldKeysFromAPeerThatMissedTheChange() {
+    ledger.runForBlocks(2);
+    Host informed = waitForLeader(1);
+    List<Host> followers = recipientReplicas.stream().filter(it -> !it.equals(informed)).toList();
+    network.partition(List.of(followers.getFirst()), List.of(ledgerHost));
+    network.dropMessages(sent -> sent.topicId() == REGISTRY_TOPIC_ID);
+    rebuildZone();
+    pay(alice, bob, 1);
+    ledgerHost.crash();
+    restartWithEmptyDisk(followers.getLast());
+    informed.crash();
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertRetiredKeyIsRefused();
+
+    informed.start();
+    simulation.runFor(Duration.ofSeconds(4));
+    assertThat(submitUnverified(carol, 10)).isInstanceOf(Outcome.Final.class);
+    assertThat(carol.readBalance()).isEqualTo(10);
   }
 
   @Test
@@ -132,9 +137,6 @@ class LedgerOutageTest extends ZoneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-empty-replica-needs-ledger.md",
-      withExceptions = AssertionError.class)
   void emptyReplicaOfAZoneWhoseKeyWasReplacedRejoins() {
     rebuildZone();
     pay(alice, bob, 1);
@@ -146,6 +148,40 @@ class LedgerOutageTest extends ZoneFixture {
     simulation.runFor(Duration.ofSeconds(10));
 
     assertThat(follower.getMetrics().getValue("nereid_raft_caught_up")).isOne();
+    Host leader = waitForLeader(0);
+    cluster.shutDownReplica(leader);
+    simulation.runUntil(() -> !leader.isRunning(), Duration.ofSeconds(5));
+    assertThat(submitUnverified(bob, 1)).isInstanceOf(Outcome.Final.class);
+  }
+
+  private void restartWithEmptyDisk(Host replica) {
+    wipeDisk(replica);
+    replica.start();
+    simulation.runFor(Duration.ofSeconds(4));
+  }
+
+  /** Sends zone 1 a debit that zone 0's first key has signed above the cut. */
+  private void assertRetiredKeyIsRefused() {
+    SignedTransfer transfer = SignedTransfer.sign(bob.sign(carol, 5_000).terms(), bob.key);
+    MerkleTree tree = MerkleTree.fromLeaves(new Hash[] {Leaves.hashDebit(transfer.id(), 1)});
+    long height = sentBlocks.lastKey() + 1;
+    Hash networkId = transfer.terms().networkId();
+    BlockHeader header =
+        new BlockHeader(networkId, 0, 0, height, Hash.ZERO, 0, 0, 0, 1, tree.getRoot(), Hash.ZERO);
+    DebitSegment segment =
+        new DebitSegment(
+            header.sign(cluster.getZoneKey(0, 0)), tree.prove(List.of(0)), 1, List.of(transfer));
+    waitForLeader(0)
+        .getEnvironment()
+        .network()
+        .send(
+            cluster.waitForLeader(1),
+            LinkUpdate.TOPIC,
+            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.findStatus(cluster.waitForLeader(1)).orElseThrow().titlesTotal())
+        .hasToString("0");
   }
 
   /** {@link Account#submit} needs the ledger for its keys. */

@@ -78,19 +78,22 @@ final class LedgerFollower {
   void refreshRegistry() {
     LedgerHead confirmed = context.registryStore().getConfirmedHead();
     if (confirmed != null && confirmed.getHeight() > registryHeight) {
-      boolean isFirst = registryHeight == 0;
+      boolean wasCurrent = hasCurrentRegistry();
       registryHeight = confirmed.getHeight();
       registry = confirmed.toRegistry();
       adoptHeader(confirmed.signedHeader());
-      if (isFirst) {
+      if (!wasCurrent) {
         onInput.run();
       }
     }
   }
 
-  /** Returns false if the zone may have seen a key retired that {@link #getRegistry} accepts. */
+  /**
+   * Returns whether {@link #getRegistry} covers every ledger block that the zone has consumed. The
+   * log holds that height, so no lost disk or outdated peer makes a retired key valid again.
+   */
   boolean hasCurrentRegistry() {
-    return registryHeight > 0 || fetchedHeight == 0;
+    return registryHeight >= fetchedHeight;
   }
 
   KeyRegistry getRegistry() {

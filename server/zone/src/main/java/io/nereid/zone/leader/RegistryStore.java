@@ -13,13 +13,16 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the ledger head with a group's newest key registry, so that no restart or election during a
- * ledger outage makes a retired key valid again. Owned by the event loop.
+ * Keeps a group's newest ledger head, so that a leader has current keys after a restart or an
+ * election during a ledger outage. {@link LedgerFollower} rejects a head that is too old. Owned by
+ * the event loop.
  */
 public final class RegistryStore {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryStore.class);
@@ -47,6 +50,8 @@ public final class RegistryStore {
   private final long ledgerTimeoutNanos;
   private long lastLedgerHeadNanos;
   private @Nullable LedgerHead head;
+  private Consumer<LedgerHead> peerHeadListener = _ -> {};
+  private boolean isWriting;
 
   /** Whether the ledger or a peer has sent a head since the start. The file alone may be old. */
   private boolean isConfirmed;
@@ -83,7 +88,11 @@ public final class RegistryStore {
     return isConfirmed ? head : null;
   }
 
-  /** Must precede every use of the keys in {@code newHead}. */
+  /** {@code listener} receives the newest known head after each valid one from a peer. */
+  public void setPeerHeadListener(Consumer<LedgerHead> listener) {
+    peerHeadListener = listener;
+  }
+
   public void onLedgerHead(LedgerHead newHead) {
     lastLedgerHeadNanos = env.loop().nanoTime();
     adoptHead(newHead);
@@ -95,13 +104,27 @@ public final class RegistryStore {
     if (prior != null && newHead.getHeight() <= prior.getHeight()) {
       return;
     }
-    if (prior == null || !prior.toRegistry().equals(newHead.toRegistry())) {
-      file.write(CODEC.encode(new StoredHead(newHead)));
-      if (prior != null) {
-        sendToPeers(new NewHead(newHead));
-      }
+    if (prior != null && !prior.toRegistry().equals(newHead.toRegistry())) {
+      sendToPeers(new NewHead(newHead));
     }
     head = newHead;
+    if (!isWriting) {
+      writeHead(newHead);
+    }
+  }
+
+  /** Stores a head with unchanged keys too, since only its height shows that they are current. */
+  private void writeHead(LedgerHead written) {
+    isWriting = true;
+    env.loop()
+        .runBlocking(
+            () -> file.write(CODEC.encode(new StoredHead(written))),
+            () -> {
+              isWriting = false;
+              if (head != null && head.getHeight() > written.getHeight()) {
+                writeHead(head);
+              }
+            });
   }
 
   private void pollPeers() {
@@ -130,10 +153,12 @@ public final class RegistryStore {
       case NewHead(LedgerHead newHead) -> {
         try {
           newHead.verify(genesis);
-          adoptHead(newHead);
         } catch (VerificationException e) {
           LOG.warn("Dropped a ledger head from {}: {}", sender, e.getMessage());
+          return;
         }
+        adoptHead(newHead);
+        peerHeadListener.accept(Objects.requireNonNull(head));
       }
     }
   }

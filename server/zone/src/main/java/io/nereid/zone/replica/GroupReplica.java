@@ -99,6 +99,10 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     zones.values().forEach(zone -> zone.onLedgerHead(head));
   }
 
+  public void onKeysRefreshed() {
+    zones.values().forEach(Replica::updateAttempt);
+  }
+
   public void stop() {
     log.stop();
     onLeadershipLost();

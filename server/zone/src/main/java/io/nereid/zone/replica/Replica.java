@@ -150,7 +150,6 @@ public final class Replica {
   }
 
   void onLedgerHead(LedgerHead head) {
-    updateAttempt();
     if (leader != null) {
       leader.onLedgerHead(head);
     }
@@ -230,7 +229,7 @@ public final class Replica {
   }
 
   /** Stops signing with a replaced key, and starts toward leading with the current one. */
-  private void updateAttempt() {
+  void updateAttempt() {
     int current = getCurrentGeneration();
     SigningKey key = findCurrentKey();
     if (attemptedGeneration != current || key == null) {
