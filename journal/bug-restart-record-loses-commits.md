@@ -8,7 +8,7 @@ the position and that peer still accepted the token. The safety argument assumed
 **Symptom.** One replica runs on the hosts X and Y, with the peers A and B. In the simulator, both schedules replace a committed entry. On dceecdca, the last start waits, and nothing is lost.
 
 1. X gets B's reply and pauses. Y gets A's reply and pauses. X resumes, joins and crashes. Y gets B's reply, commits with B and crashes. X restarts, and A confirms its record.
-2. X pauses. Y joins and crashes. X resumes, commits with A and crashes. Y restarts, and B confirms its record.
+2. X pauses. Y joins and crashes. A restarts. X resumes, commits with A and crashes. Y restarts, and B confirms its record.
 
 **Cause.** A token shows only that its peer has seen no later process. The other peer may have.
 

@@ -106,6 +106,12 @@ sealed interface Message {
   @Variant(16)
   record Withdrawal() implements Message {}
 
+  /** Refuses a probe of {@code incarnation}, since a later one has had a session meanwhile. */
+  @Variant(17)
+  record Superseded(long incarnation) implements Message {
+    static final int MIN_PEER_VERSION = 3;
+  }
+
   /** The digest of the state after the entry at {@code index}. */
   record Sample(long index, Hash digest) {}
 

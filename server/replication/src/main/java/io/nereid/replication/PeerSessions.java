@@ -6,10 +6,12 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +21,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A message must carry a token that its receiver chose. A probe from another incarnation
  * replaces the token, and only the reply to that probe reveals the new one. So no message that was
  * in flight at a restart is accepted after the probe, even if old probes are delayed or duplicated.
+ *
+ * <p>An incarnation that resumes after a later one has used its token may lack that one's promises.
+ * It gets no new token, and must start again.
  */
 final class PeerSessions {
   static final Topic<Packet> TOPIC = Topic.of(10, Packet.class);
 
   private static final Duration SHUTDOWN_PROBE_TIMEOUT = Duration.ofMillis(200);
 
-  /** The wire format. Probes, their replies and {@code SessionExpired} need no valid token. */
+  /** The wire format. Probes, their answers and {@code SessionExpired} need no valid token. */
   record Packet(Hash logHash, long token, Message message) {}
 
   /** Receives what the peers send. */
@@ -35,6 +40,9 @@ final class PeerSessions {
 
     void onProbeReply(NodeId peer, Message.ProbeReply reply);
 
+    /** {@code peer} has had a session with a later incarnation of this replica. */
+    void onSuperseded(NodeId peer);
+
     void onMessage(NodeId peer, Message message);
   }
 
@@ -42,6 +50,12 @@ final class PeerSessions {
     long peerIncarnation;
     long inboundToken;
     long outboundToken;
+
+    /** The last incarnation that used its token, or 0. */
+    long activeIncarnation;
+
+    /** {@link #activeIncarnation}, and those that have got a token since it became active. */
+    final Set<Long> validIncarnations = new HashSet<>();
 
     /** From {@link #peerIncarnation}. */
     Message.@Nullable Shutdown shutdown;
@@ -145,8 +159,23 @@ final class PeerSessions {
       }
       return;
     }
+    if (packet.token() == session.inboundToken
+        && session.activeIncarnation != session.peerIncarnation) {
+      session.activeIncarnation = session.peerIncarnation;
+      session.validIncarnations.retainAll(Set.of(session.peerIncarnation));
+    }
     switch (packet.message()) {
+      case Message.Probe probe when isSuperseded(session, probe, packet.token()) -> {
+        if (env.network().getPeerVersion(peer) >= Message.Superseded.MIN_PEER_VERSION) {
+          send(peer, new Message.Superseded(probe.incarnation()));
+        }
+      }
       case Message.Probe probe -> answerProbe(peer, session, probe);
+      case Message.Superseded superseded -> {
+        if (superseded.incarnation() == incarnation) {
+          listener.onSuperseded(peer);
+        }
+      }
       case Message.ProbeReply reply -> {
         if (reply.incarnation() == incarnation) {
           session.outboundToken = reply.token();
@@ -164,9 +193,20 @@ final class PeerSessions {
     }
   }
 
+  /**
+   * A probe with a token is not its sender's first. A process that has ended cannot become active,
+   * so this never holds for a running one unless two have overlapped.
+   */
+  private static boolean isSuperseded(Session session, Message.Probe probe, long token) {
+    return token != 0
+        && session.activeIncarnation != 0
+        && !session.validIncarnations.contains(probe.incarnation());
+  }
+
   private void answerProbe(NodeId peer, Session session, Message.Probe probe) {
     if (probe.incarnation() != session.peerIncarnation) {
       session.peerIncarnation = probe.incarnation();
+      session.validIncarnations.add(probe.incarnation());
       session.inboundToken = generateNonce();
       session.priorShutdown = session.shutdown;
       session.shutdown = null;

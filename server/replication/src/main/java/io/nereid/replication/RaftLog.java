@@ -585,6 +585,13 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public void onSuperseded(NodeId peer) {
+      LOG.warn("{} rejoins its group, since {} has seen a later process of it", localNode, peer);
+      endLeadership();
+      close(machine::onDiscarded);
+    }
+
+    @Override
     public void onMessage(NodeId peer, Message message) {
       if (message instanceof Message.Status status) {
         receiveStatus(peer, status);

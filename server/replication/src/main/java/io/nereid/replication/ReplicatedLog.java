@@ -34,9 +34,9 @@ public interface ReplicatedLog {
     void onLeadershipLost();
 
     /**
-     * The state differed from that of both peers, or its files were unreadable, so the log has
-     * stopped. The owner must start it again with a new state machine, which copies the peers'
-     * state.
+     * The state differed from that of both peers, its files were unreadable, or another process has
+     * run as this replica, so the log has stopped. The owner must start it again with a new state
+     * machine, which catches up with the peers.
      */
     void onDiscarded();
   }

@@ -46,17 +46,37 @@ class OverlappingProcessesTest extends RunningGroupFixture {
   void keepsTheCommitsOfAProcessThatResumedAfterItsReplacementCrashed() {
     replacePausedFollower();
     spare.crash();
+    leader.restart();
+    runBesideOnePeer(follower, leader);
     commitBesideOnePeer(follower, leader);
     follower.crash();
 
     assertRestartKeepsCommits(spare, otherFollower);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheCommitsOfAReplacementAfterTheReplacedProcessResumes(boolean restartsPeer) {
+    replacePausedFollower();
+    if (restartsPeer) {
+      otherFollower.restart();
+      runMillis(5_000);
+    }
+    commitBesideOnePeer(spare, leader);
+    spare.crash();
+
+    assertRestartKeepsCommits(follower, otherFollower);
+    group.waitForProgress(10);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-replaced-process-resumes.md",
       withExceptions = AssertionError.class)
-  void keepsTheCommitsOfAReplacementAfterTheReplacedProcessResumes() {
+  void keepsTheCommitsOfAReplacementAfterAStartingProcessResumes() {
+    follower.crash();
+    runBesideOnePeer(follower, leader);
+    network.heal();
     replacePausedFollower();
     commitBesideOnePeer(spare, leader);
     spare.crash();
