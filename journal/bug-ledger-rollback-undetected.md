@@ -10,4 +10,4 @@
 
 **Test.** `LedgerRollbackTest`.
 
-**Cost.** One round trip to the ledger after each election. Watchtowers store no ledger header, so after a restart of everything, at least one zone must have two replicas.
+**Cost.** One round trip to the ledger after each election. Watchtowers store no ledger header, so after a restart of everything, only a replica stops the fork. Each [now does at its start](bug-zone-commits-void-header.md).

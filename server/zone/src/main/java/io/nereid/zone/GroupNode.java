@@ -45,6 +45,9 @@ public final class GroupNode {
   private final AtomicFile currentLogFile;
   private GroupReplica replica;
 
+  /** From then on, each head from the ledger extends the chain that the group's log follows. */
+  private boolean isEpochReported;
+
   private GroupNode(GroupContext group) {
     this.group = group;
     currentLogFile =
@@ -67,6 +70,12 @@ public final class GroupNode {
       ServerLatency server) {
     GroupContext group = GroupContext.create(env, genesis, topology, options, keys, server);
     GroupNode node = new GroupNode(group);
+    LedgerHead storedHead = group.registryStore().getHead();
+    if (storedHead != null) {
+      group.ledger().reportStoredHeader(storedHead.signedHeader());
+      // The subscription sends only a later head, which may be a block interval away.
+      group.ledger().fetchFreshHead(_ -> {});
+    }
     group.zones().forEach(zone -> node.serveZone(zone, keys));
     ReadinessProbe.start(group, () -> node.replica);
     RecoveryProbe.start(group.zones().getFirst(), () -> node.findReplica(group.getFirstZone()));
@@ -110,9 +119,13 @@ public final class GroupNode {
 
   private void onLedgerHead(LedgerHead head) {
     group.topology().requireZones(head);
-    group.registryStore().onLedgerHead(head);
+    group.registryStore().onLedgerHead(head, isEpochReported);
     refreshKeys(head);
     replica.onLedgerHead(head);
+    if (!isEpochReported && replica.getLog().isCaughtUp() && replica.reportEpochHeaders()) {
+      isEpochReported = true;
+      group.ledger().fetchFreshHead(fresh -> group.registryStore().onLedgerHead(fresh, true));
+    }
   }
 
   /** Applies only until the ledger's first head, since a leader's zone must be in that head. */

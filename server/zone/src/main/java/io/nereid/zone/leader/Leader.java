@@ -138,7 +138,7 @@ public final class Leader {
     links.announce(unreleased.isEmpty() ? state.getBooks() : null);
     LedgerHead head = context.ledger().getHead();
     if (head != null) {
-      ledger.onHead(head);
+      ledger.setHead(head);
     }
     ledger.refreshRegistry();
   }

@@ -24,8 +24,8 @@ final class LedgerFollower {
   private final Runnable onInput;
   private KeyRegistry registry;
 
-  /** The height of the head that {@link #registry} is from, or 0 for the genesis. */
-  private long registryHeight;
+  /** The head that {@link #registry} is from, or null for the genesis. */
+  private @Nullable LedgerHead registryHead;
 
   private Int128 netDebitCap;
   private @Nullable LedgerHead head;
@@ -49,7 +49,17 @@ final class LedgerFollower {
     fetchedHeight = machine.getState().getHead().ledgerHeight();
   }
 
+  /** Takes a head that arrived in this term, and so after the ledger confirmed the zone's epoch. */
   void onHead(LedgerHead newHead) {
+    setHead(newHead);
+    adoptHeader(newHead.signedHeader());
+  }
+
+  /**
+   * Takes a head that may be from a fork of the ledger, and so must not become the epoch. The
+   * blocks that it leads to arrive only once the ledger has confirmed the zone's epoch.
+   */
+  void setHead(LedgerHead newHead) {
     head = newHead;
     refreshRegistry();
     ZoneAccount account = newHead.getZone(context.getZone());
@@ -61,8 +71,8 @@ final class LedgerFollower {
       // An added zone has no event in the blocks before its registration.
       fetchedHeight = account.booksLedgerHeight();
       update = new Batch.LedgerUpdate(1, fetchedHeight, List.of());
+      adoptHeader(newHead.signedHeader());
     }
-    adoptHeader(newHead.signedHeader());
     fetchBlocks();
   }
 
@@ -77,11 +87,10 @@ final class LedgerFollower {
   /** Adopts the group's newest keys, which come from another replica during a ledger outage. */
   void refreshRegistry() {
     LedgerHead confirmed = context.registryStore().getConfirmedHead();
-    if (confirmed != null && confirmed.getHeight() > registryHeight) {
+    if (confirmed != null && confirmed.getHeight() > getRegistryHeight()) {
       boolean wasCurrent = hasCurrentRegistry();
-      registryHeight = confirmed.getHeight();
+      registryHead = confirmed;
       registry = confirmed.toRegistry();
-      adoptHeader(confirmed.signedHeader());
       if (!wasCurrent) {
         onInput.run();
       }
@@ -93,7 +102,11 @@ final class LedgerFollower {
    * log holds that height, so no lost disk or outdated peer makes a retired key valid again.
    */
   boolean hasCurrentRegistry() {
-    return registryHeight >= fetchedHeight;
+    return getRegistryHeight() >= fetchedHeight;
+  }
+
+  private long getRegistryHeight() {
+    return registryHead == null ? 0 : registryHead.getHeight();
   }
 
   KeyRegistry getRegistry() {
@@ -106,11 +119,18 @@ final class LedgerFollower {
 
   /** A batch that follows a true result is in an epoch whose ledger block has {@code zone}. */
   boolean isRegistered(int zone) {
-    return zone < registry.getZoneCount();
+    if (zone < context.genesis().zones().size()) {
+      return true;
+    }
+    // An added zone's books start at its registration, so they date it if the head is later.
+    return registryHead != null
+        && registryHead.hasZone(zone)
+        && (registryHead.getHeight() <= getNewestEpoch()
+            || registryHead.getZone(zone).booksLedgerHeight() < getNewestEpoch());
   }
 
   boolean isSealed(int zone) {
-    return isRegistered(zone) && registry.statuses().get(zone).sealed();
+    return zone < registry.getZoneCount() && registry.statuses().get(zone).sealed();
   }
 
   @Nullable SignedLedgerHeader getNewestHeader() {

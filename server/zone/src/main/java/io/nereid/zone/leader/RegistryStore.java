@@ -50,6 +50,10 @@ public final class RegistryStore {
   private final long ledgerTimeoutNanos;
   private long lastLedgerHeadNanos;
   private @Nullable LedgerHead head;
+
+  /** The newest head that is not from a fork of the ledger. No other is stored or sent. */
+  private @Nullable LedgerHead sharedHead;
+
   private Consumer<LedgerHead> peerHeadListener = _ -> {};
   private boolean isWriting;
 
@@ -72,6 +76,7 @@ public final class RegistryStore {
     } catch (CorruptDataException e) {
       LOG.warn("Ignored the corrupt key-registry file: {}", e.getMessage());
     }
+    sharedHead = head;
     ledgerTimeoutNanos = POLL_PERIOD.plusMillis(2L * genesis.blockIntervalMillis()).toNanos();
     env.network().subscribe(TOPIC, this::onMessage);
     lastLedgerHeadNanos = env.loop().nanoTime() - ledgerTimeoutNanos;
@@ -93,21 +98,31 @@ public final class RegistryStore {
     peerHeadListener = listener;
   }
 
-  public void onLedgerHead(LedgerHead newHead) {
+  /** {@code extendsLog} tells that the ledger had confirmed the epoch of the group's log. */
+  public void onLedgerHead(LedgerHead newHead, boolean extendsLog) {
     lastLedgerHeadNanos = env.loop().nanoTime();
     adoptHead(newHead);
+    if (extendsLog) {
+      shareHead(newHead);
+    }
   }
 
   private void adoptHead(LedgerHead newHead) {
     isConfirmed = true;
-    LedgerHead prior = head;
+    if (head == null || newHead.getHeight() > head.getHeight()) {
+      head = newHead;
+    }
+  }
+
+  private void shareHead(LedgerHead newHead) {
+    LedgerHead prior = sharedHead;
     if (prior != null && newHead.getHeight() <= prior.getHeight()) {
       return;
     }
     if (prior != null && !prior.toRegistry().equals(newHead.toRegistry())) {
       sendToPeers(new NewHead(newHead));
     }
-    head = newHead;
+    sharedHead = newHead;
     if (!isWriting) {
       writeHead(newHead);
     }
@@ -121,8 +136,8 @@ public final class RegistryStore {
             () -> file.write(CODEC.encode(new StoredHead(written))),
             () -> {
               isWriting = false;
-              if (head != null && head.getHeight() > written.getHeight()) {
-                writeHead(head);
+              if (sharedHead != null && sharedHead.getHeight() > written.getHeight()) {
+                writeHead(sharedHead);
               }
             });
   }
@@ -146,8 +161,8 @@ public final class RegistryStore {
     }
     switch (message) {
       case FetchHead(long knownHeight) -> {
-        if (head != null && head.getHeight() > knownHeight) {
-          env.network().send(sender, TOPIC, new NewHead(head));
+        if (sharedHead != null && sharedHead.getHeight() > knownHeight) {
+          env.network().send(sender, TOPIC, new NewHead(sharedHead));
         }
       }
       case NewHead(LedgerHead newHead) -> {
@@ -158,6 +173,7 @@ public final class RegistryStore {
           return;
         }
         adoptHead(newHead);
+        shareHead(newHead);
         peerHeadListener.accept(Objects.requireNonNull(head));
       }
     }

@@ -99,6 +99,15 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     zones.values().forEach(zone -> zone.onLedgerHead(head));
   }
 
+  /** Shows the ledger the zones' epochs, and returns false if no zone has one. */
+  public boolean reportEpochHeaders() {
+    boolean isReported = false;
+    for (Replica zone : zones.values()) {
+      isReported |= zone.reportEpochHeader();
+    }
+    return isReported;
+  }
+
   public void onKeysRefreshed() {
     zones.values().forEach(Replica::updateAttempt);
   }

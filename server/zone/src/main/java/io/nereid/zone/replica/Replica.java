@@ -137,11 +137,17 @@ public final class Replica {
   void startTerm(GroupSequencer termSequencer) {
     sequencer = termSequencer;
     // A ledger with an old log may lack this zone's key, and then no leader would ever report it.
+    reportEpochHeader();
+    updateAttempt();
+  }
+
+  /** Shows the ledger the header of the state's epoch, and returns false if there is none. */
+  boolean reportEpochHeader() {
     SignedLedgerHeader stored = machine == null ? null : machine.getEpochHeader();
     if (stored != null) {
       context.ledger().reportStoredHeader(stored);
     }
-    updateAttempt();
+    return stored != null;
   }
 
   void endTerm() {
