@@ -213,6 +213,23 @@ class RevocationTest extends ZoneFixture {
   }
 
   @Test
+  void laggingWatchtowerDoesNotDenyTheHistoryOfAChannel() {
+    Host lagging = watchtowers.getLast();
+    network.partition(List.of(lagging), watchtowers.subList(0, 2));
+    network.partition(List.of(lagging), replicas);
+    Account owner = new Account(cluster, 0, 5);
+    sealZone();
+    simulation.runFor(Duration.ofSeconds(5));
+    HttpRequest request = createRevocation(owner.address, revokedKey, owner.key);
+
+    assertThat(cluster.fetch(lagging.getNodeId(), request).status()).isEqualTo(503);
+
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.fetch(lagging.getNodeId(), request).status()).isEqualTo(200);
+  }
+
+  @Test
   void watchtowerNeedsTheSealTheOwnersSignatureAndAPeer() {
     Host first = watchtowers.getFirst();
     assertThat(revokeAt(first, merchant.key)).isEqualTo(503);

@@ -181,7 +181,7 @@ final class ArchiveHistory implements ChannelHistory {
     reply.succeed(page);
   }
 
-  private <T> void readArchive(
+  <T> void readArchive(
       Address channel,
       ReadPriority priority,
       Function<ZoneHistory, @Nullable T> query,

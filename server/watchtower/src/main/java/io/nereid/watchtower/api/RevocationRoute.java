@@ -2,6 +2,7 @@ package io.nereid.watchtower.api;
 
 import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** {@code POST /v1/revocations} for a sealed zone. Owned by the event loop. */
 final class RevocationRoute implements Router.Handler {
@@ -65,7 +67,9 @@ final class RevocationRoute implements Router.Handler {
             revocations.isValid(revocation)
                 ? classifyChannel(zoneHistory, channel)
                 : Admission.BAD_SIGNATURE,
-        reply.continueWith(
+        confirmUnopened(
+            channel,
+            reply,
             admission -> {
               if (admission == Admission.BAD_SIGNATURE) {
                 reply.fail(revocation.toSignatureError());
@@ -84,6 +88,23 @@ final class RevocationRoute implements Router.Handler {
                 replicateRevocation(revocations, revocation, reply);
               }
             }));
+  }
+
+  /** This copy may lack the channel's first credit, so only a current read can deny it. */
+  private Reply<Admission> confirmUnopened(
+      Address channel, Reply<Revocation> reply, Consumer<Admission> callback) {
+    return reply.continueWith(
+        admission -> {
+          if (admission == Admission.UNOPENED_CHANNEL) {
+            history.readArchive(
+                channel,
+                ReadPriority.HISTORY,
+                zoneHistory -> classifyChannel(zoneHistory, channel),
+                reply.continueWith(callback));
+          } else {
+            callback.accept(admission);
+          }
+        });
   }
 
   private static Admission classifyChannel(ZoneHistory zoneHistory, Address channel) {
