@@ -7,13 +7,14 @@ long before `W/2` blocks have passed. No money is lost.
 
 **Cause.** `StandingTracker.isAccepting` needs a fence and a fresh `LedgerLease`, and after a start only the ledger supplies them.
 
-**Why it is open.** No fix was attempted, since neither candidate has a safety argument yet:
+**Failed attempt.** In a prototype in the simulator, a restarted watchtower took the newer head and the shorter remaining lease of both peers. Payments then continued, but it was unsafe.
+W sees a key's retirement, so a cut may rest on its head. It restarts, and takes the open fence of its peers. One peer then sees the retirement too, which completes the cut's quorum, and W and the other
+release a block of the retired key above it. `LedgerOutageTest.watchtowerThatSawARetirementReleasesNothingAfterARestart` fails with that prototype.
 
-- A stored lease needs the time since its grant, which a process cannot measure across a reboot, and a restored disk brings back an old fence.
-- A peer could pass on its head and remaining lease. But the earlier process may have seen a key's retirement or a seal that this peer has not, and reported
-  its head as final for a cut or an attestation. The new process would then acknowledge blocks above that head. Asking both peers does not exclude this.
+A stored fence does not close this, since W may return with an old disk. A stored lease also needs the time since its grant, which a process cannot measure across a reboot.
 
-A fix probably needs both: a fence that is synced before anything relies on it, with proof that the disk is current, and a peer's remaining lease.
+**What a fix needs**, by reasoning: a fence that is synced before any cut, attestation or challenge relies on it; a peer's remaining lease; and all three acknowledgements for a block while a lease is borrowed,
+so that one of the cut's two watchtowers still refuses it. That changes the release protocol.
 
 **What changed.** `operator restart` stopped such a watchtower, and then timed out. It now refuses while the ledger does not answer (`RestartWithoutLedgerTest`).
 

@@ -9,6 +9,7 @@ import io.nereid.protocol.block.Leaves;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
@@ -19,6 +20,7 @@ import io.nereid.zone.leader.LinkUpdate;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -127,13 +129,30 @@ class LedgerOutageTest extends ZoneFixture {
       simulation.runFor(Duration.ofSeconds(3));
     }
 
-    CompletableFuture<HttpResponse> result = alice.send(cluster.waitForLeader(0), submission);
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(result)
-        .isCompletedWithValueMatching(
-            response ->
-                response.status() == 200
-                    && response.decodeJson(Outcome.class) instanceof Outcome.Final);
+    assertThat(isFinalWithinFiveSeconds(submission)).isTrue();
+  }
+
+  /**
+   * A cut may rest on the heads of the first two watchtowers, once each has seen the retirement.
+   */
+  @Test
+  void watchtowerThatSawARetirementReleasesNothingAfterARestart() {
+    pay(alice, bob, 1);
+    Submission submission = alice.sign(bob, 1);
+    List<Host> ledgerSide = List.of(ledgerHost);
+    network.partition(ledgerSide, replicas);
+    network.partition(ledgerSide, watchtowers.subList(1, 3));
+    submitOrder(new OperatorOrder.RetireKey(0));
+    ledger.runForBlocks(4);
+    network.partition(ledgerSide, watchtowers);
+    watchtowers.getFirst().restart();
+    simulation.runFor(Duration.ofSeconds(3));
+    network.heal();
+    network.partition(ledgerSide, replicas);
+    network.partition(ledgerSide, List.of(watchtowers.getFirst(), watchtowers.getLast()));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(isFinalWithinFiveSeconds(submission)).isFalse();
   }
 
   @Test
@@ -152,6 +171,14 @@ class LedgerOutageTest extends ZoneFixture {
     cluster.shutDownReplica(leader);
     simulation.runUntil(() -> !leader.isRunning(), Duration.ofSeconds(5));
     assertThat(submitUnverified(bob, 1)).isInstanceOf(Outcome.Final.class);
+  }
+
+  private boolean isFinalWithinFiveSeconds(Submission submission) {
+    CompletableFuture<HttpResponse> result = alice.send(cluster.waitForLeader(0), submission);
+    simulation.runFor(Duration.ofSeconds(5));
+    return result.state() == Future.State.SUCCESS
+        && result.resultNow().status() == 200
+        && result.resultNow().decodeJson(Outcome.class) instanceof Outcome.Final;
   }
 
   private void restartWithEmptyDisk(Host replica) {

@@ -117,7 +117,7 @@ abstract class ZoneFixture {
     ledger.runForBlocks(8);
   }
 
-  private void submitOrder(OperatorOrder.Action action) {
+  void submitOrder(OperatorOrder.Action action) {
     cluster.submitClaim(
         new OperatorOrder(cluster.getGenesis().computeNetworkId(), 0, action)
             .sign(cluster.getOperatorKey()));
