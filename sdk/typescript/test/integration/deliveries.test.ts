@@ -1,8 +1,10 @@
 // A payer's zone is lost with a payment in flight, which the ledger then delivers to the shop's live zone.
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 import { type Credit, type Fetch, SigningKey, TimeoutError } from '../../src/index.js';
 import { loadClient } from '../../src/node/index.js';
+import { expectFailure } from '../support/expected-failure.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
 import { assertStatus, listEntries, openWallet } from '../support/test-wallets.js';
 
@@ -95,4 +97,18 @@ test('without the ledger, a late payment does not make an invoice late', async (
 
   isLedgerSilent = true;
   await assert.rejects(shop.getInvoiceState(expired, { timeoutMillis: 5000 }), TimeoutError);
+});
+
+test('without the ledger, a stream passes an ordinary deposit', async () => {
+  isLedgerSilent = false;
+  const wallet = await openWallet(cluster, { zone: 1, balance: 2n, fetch: faultyFetch });
+  isLedgerSilent = true;
+  const credits = wallet.credits.stream();
+  const deposit = credits.next();
+  const reported = await Promise.race([deposit, setTimeout(8000)]);
+  isLedgerSilent = false;
+  assert.equal((await deposit).value?.amount, 2n);
+  await credits.return();
+
+  await expectFailure('journal/bug-stream-waits-at-deposit.md', () => assert.ok(reported));
 });
