@@ -17,6 +17,8 @@ import io.nereid.merchant.MerchantConfig;
 import io.nereid.merchant.MerchantServer;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.DeadLetters;
+import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
@@ -24,9 +26,12 @@ import io.nereid.merchant.store.Payouts;
 import io.nereid.merchant.store.RestoreGuard;
 import io.nereid.merchant.store.Sql;
 import io.nereid.merchant.store.StoreException;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.Directories;
@@ -930,18 +935,33 @@ class MerchantFaultsIT {
     }
   }
 
-  @Test
-  void invoiceExpiresByTheNetworksClock() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"/v1/time", "/v1/channels/"})
+  void invoiceExpiresByTheNetworksClock(String answeringPath) throws IOException {
     createShop(false);
     Instant networkTime = Instant.now().plus(Duration.ofHours(1));
-    byte[] body = Json.encode(Map.of("time_micros", networkTime.toEpochMilli() * 1_000));
+    byte[] body =
+        Json.encode(
+            answeringPath.equals("/v1/time")
+                ? Map.of("time_micros", networkTime.toEpochMilli() * 1_000)
+                : new ChannelView(
+                    shop.signer.address(),
+                    0,
+                    Hash.ZERO,
+                    0,
+                    Hash.ZERO,
+                    Totals.ZERO,
+                    Int128.ZERO,
+                    false,
+                    1,
+                    networkTime.toEpochMilli()));
     for (var node : cluster.listProcesses()) {
       int port = URI.create(cluster.getNode(node).url()).getPort();
       HttpServer timeServer = HttpServer.create(new InetSocketAddress(UNUSED_HOST, port), 0);
       timeServer.createContext(
           "/",
           exchange -> {
-            boolean isTime = exchange.getRequestURI().getPath().equals("/v1/time");
+            boolean isTime = exchange.getRequestURI().getPath().contains(answeringPath);
             exchange.sendResponseHeaders(isTime ? 200 : 503, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();
@@ -971,6 +991,36 @@ class MerchantFaultsIT {
     } finally {
       cluster.resume(NodeId.LEDGER);
     }
+  }
+
+  @Test
+  void deadLetterOfAServerWithAFastClockIsRetried() throws IOException {
+    createShop(false);
+    DeadLetters.DeadLetter letter =
+        new DeadLetters.DeadLetter(
+            new Events.Stored(1, "evt_1", "{\"type\": \"deposit\"}"),
+            "status 400",
+            0,
+            Instant.now().plus(Duration.ofHours(3)).toEpochMilli());
+    shop.database.call(
+        sql -> {
+          new DeadLetters(sql).saveLetter(letter);
+          return true;
+        });
+
+    shop.startServer(shop.wallet, shop.database);
+
+    shop.waitForWebhooks("deposit", 1);
+  }
+
+  @Test
+  void limitedKeyQueuesNothingByThisMachinesClock() throws IOException {
+    createShop(false);
+    shop.startServer(createIsolatedWallet(), shop.database);
+    String key = shop.createKey("limited", 1L, ApiKey.Scope.PAYOUT);
+
+    assertThat(shop.sendRequest(key, "POST", "/v1/payouts", "p", createPayout("bonus")).body())
+        .contains("unavailable", "daily limit");
   }
 
   @Test

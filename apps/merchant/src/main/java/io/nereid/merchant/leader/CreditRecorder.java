@@ -28,6 +28,7 @@ record CreditRecorder(
     Signal eventSignal) {
   void recordCredits() throws InterruptedException {
     List<InvoiceMatcher.Match> matches = matcher.takeMatches();
+    zone.waitForNetworkTime();
     List<OutgoingPayment> refunds = new ArrayList<>();
     List<Event> events = new ArrayList<>();
     List<InvoiceMatcher.Match> unreported = listUnreported(matches);

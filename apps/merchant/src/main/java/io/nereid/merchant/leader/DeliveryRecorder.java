@@ -78,6 +78,7 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
   }
 
   void retryLookups() throws InterruptedException {
+    zone.waitForNetworkTime();
     Instant now = zone.getNetworkTime();
     List<HistoryEntry> deposits =
         lease

@@ -32,7 +32,8 @@ final class EventPublisher {
   private static final int MAX_REJECTIONS = 3;
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(1);
-  private static final Backoff DEAD_LETTER_BACKOFF = new Backoff(10_000, 3_600_000);
+  private static final int MAX_RETRY_MILLIS = 3_600_000;
+  private static final Backoff DEAD_LETTER_BACKOFF = new Backoff(10_000, MAX_RETRY_MILLIS);
 
   /** {@code retryCount} is 0 unless the event was a dead letter already. */
   private record Result(Events.Stored event, int retryCount, Optional<String> failure) {}
@@ -40,6 +41,7 @@ final class EventPublisher {
   private final Lease lease;
   private final Connection connection;
   private final WebhookSender sender;
+  private final ZoneMonitor zone;
   private final Signal eventSignal;
   private final int maxRetryCount;
   private final Semaphore capacity = new Semaphore(MAX_UNSAVED_EVENTS);
@@ -53,11 +55,15 @@ final class EventPublisher {
   /** Owned by the thread of {@link #saveProgress}. */
   private final Set<Long> retriesInFlight = new HashSet<>();
 
+  /** Owned by the same thread. */
+  private boolean hasCheckedRetryTimes;
+
   EventPublisher(
       Lease lease,
       Connection connection,
       WebhookEndpoint endpoint,
       long cursor,
+      ZoneMonitor zone,
       Signal eventSignal) {
     this.lease = lease;
     this.connection = connection;
@@ -67,6 +73,7 @@ final class EventPublisher {
             connection.getExternalHttpClient(),
             endpoint,
             failure -> LOG.warn("Webhook {}", failure));
+    this.zone = zone;
     this.eventSignal = eventSignal;
     // Dead letters on which the endpoint hangs must leave connections for new events.
     this.maxRetryCount = Math.ceilDiv(endpoint.concurrency(), 2);
@@ -107,17 +114,18 @@ final class EventPublisher {
     long sent = sentSequence;
     Long firstUnfinished = unfinishedSequences.ceiling(0L);
     long cursor = firstUnfinished == null ? sent : firstUnfinished - 1;
+    long now = zone.getNetworkTime().toEpochMilli();
     if (!finished.isEmpty()) {
       lease.runFenced(
           sql -> {
-            finished.forEach(result -> saveResult(new DeadLetters(sql), result));
+            finished.forEach(result -> saveResult(new DeadLetters(sql), result, now));
             new Events(sql).saveWebhookCursor(cursor);
           });
     }
-    retryDeadLetters();
+    retryDeadLetters(now);
   }
 
-  private static void saveResult(DeadLetters letters, Result result) {
+  private static void saveResult(DeadLetters letters, Result result, long now) {
     if (result.failure.isPresent()) {
       LOG.warn("Webhook {} is a dead letter: {}", result.event.id(), result.failure.get());
       Duration delay =
@@ -128,14 +136,19 @@ final class EventPublisher {
               result.event,
               result.failure.get().replaceAll("\\P{Print}", " "),
               result.retryCount,
-              System.currentTimeMillis() + delay.toMillis()));
+              now + delay.toMillis()));
     } else if (result.retryCount > 0) {
       letters.deleteLetter(result.event.sequence());
     }
   }
 
-  private void retryDeadLetters() {
-    long now = System.currentTimeMillis();
+  private void retryDeadLetters(long now) {
+    // A server that had no time from the network may have had a fast clock.
+    if (!hasCheckedRetryTimes && zone.hasNetworkTime()) {
+      long maxRetryAt = zone.getNetworkTime().toEpochMilli() + MAX_RETRY_MILLIS;
+      lease.runFenced(sql -> new DeadLetters(sql).replayLettersAfter(maxRetryAt));
+      hasCheckedRetryTimes = true;
+    }
     for (DeadLetters.DeadLetter letter :
         lease.database().call(sql -> new DeadLetters(sql).listDueLetters(now, maxRetryCount))) {
       if (retriesInFlight.size() < maxRetryCount

@@ -41,9 +41,12 @@ public final class KeySpending {
     this.zone = zone;
   }
 
-  /** Returns false while a restore may have lowered the spending. A sealed zone pays nothing. */
+  /**
+   * Returns false while the day is unknown, or a restore may have lowered its spending. A sealed
+   * zone pays nothing.
+   */
   public boolean isChecked() {
-    return hasImported || zone.isSealed();
+    return (hasImported && zone.hasNetworkTime()) || zone.isSealed();
   }
 
   /** Returns true if the requests that the database holds now may be paid. */
@@ -63,7 +66,11 @@ public final class KeySpending {
   synchronized void importSpending() {
     List<LimitedKey> keys = hasImported ? List.of() : listKeys();
     if (!keys.isEmpty()) {
-      long day = ApiKeys.toEpochDay(markers.connection().readTime());
+      zone.waitForFirstReads();
+      if (!zone.hasNetworkTime()) {
+        return;
+      }
+      long day = ApiKeys.toEpochDay(zone.getNetworkTime());
       List<Spending> marked = new ArrayList<>();
       for (LimitedKey key : keys) {
         String hash = key.spending().secretHash();

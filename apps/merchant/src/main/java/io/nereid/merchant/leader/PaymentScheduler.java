@@ -111,6 +111,7 @@ final class PaymentScheduler {
 
   private int getCapacity() {
     return !zone.isStarted()
+            || !zone.hasNetworkTime()
             || !failures.checkDatabase()
             || (kind == OutgoingPayment.Kind.PAYOUT && executor.isIndexing())
         ? 0

@@ -72,6 +72,7 @@ record Term(
               workers.openConnection(config.wallet()),
               endpoint,
               cursors.webhookCursor(),
+              zone,
               eventSignal);
       workers.startWorker("webhook-sender", publisher::publishEvents);
       workers.startWorker("webhook-cursor", publisher::saveProgress);

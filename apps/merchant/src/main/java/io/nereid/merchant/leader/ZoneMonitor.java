@@ -20,18 +20,25 @@ public final class ZoneMonitor {
   private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration CLOCK_INTERVAL = Duration.ofMinutes(1);
+
   /** After an outage of the zone, a leader has this long to notice its end. */
   private static final Duration MIN_CONTACT = Duration.ofSeconds(3);
 
   private record Sample(ChannelView view, long nanoTime) {}
 
-  private record ClockSample(Instant time, long nanoTime) {}
+  private record ClockSample(Instant time, long nanoTime) {
+    Duration computeAge() {
+      return Duration.ofNanos(System.nanoTime() - nanoTime);
+    }
+  }
 
   private final Connection connection;
   private final ChannelViewer viewer;
   private final CompletableFuture<Void> firstViewRead = new CompletableFuture<>();
   private final CompletableFuture<Void> firstClockRead = new CompletableFuture<>();
-  private volatile ClockSample clock = new ClockSample(Instant.now(), System.nanoTime());
+  private volatile @Nullable ClockSample clock;
   private volatile @Nullable Sample sample;
   private volatile @Nullable LedgerHead frozenHead;
   private volatile long creditSequence;
@@ -70,7 +77,11 @@ public final class ZoneMonitor {
 
   void sampleClock() {
     try {
-      clock = new ClockSample(connection.readTime(), System.nanoTime());
+      ClockSample latest = clock;
+      if (latest == null || latest.computeAge().compareTo(CLOCK_INTERVAL) > 0) {
+        Instant time = connection.await(() -> connection.getNetwork().getClock().fetchTime());
+        clock = new ClockSample(time, System.nanoTime());
+      }
     } finally {
       firstClockRead.complete(null);
     }
@@ -127,17 +138,38 @@ public final class ZoneMonitor {
 
   /**
    * Returns the median of the zone's time, one node's and this machine's, so that no single clock
-   * moves it. Until the zone answers it is the node's, or this machine's. It waits for the first
-   * reads.
+   * moves it. Until both have answered it is the time of the one that has, or else this machine's.
+   * It waits for the first reads.
    */
   public Instant getNetworkTime() {
-    firstClockRead.join();
-    firstViewRead.join();
+    waitForFirstReads();
     ClockSample latest = clock;
-    Instant nodeTime = latest.time.plusNanos(System.nanoTime() - latest.nanoTime);
+    if (latest == null) {
+      return sample == null ? Instant.now() : Instant.ofEpochMilli(estimateTime());
+    }
+    Instant nodeTime = latest.time.plus(latest.computeAge());
     return sample == null
         ? nodeTime
         : computeMedian(Instant.ofEpochMilli(estimateTime()), nodeTime, Instant.now());
+  }
+
+  /**
+   * Returns true once {@link #getNetworkTime} may date events and payments. After a seal nothing is
+   * paid or pruned, so any time may.
+   */
+  boolean hasNetworkTime() {
+    return clock != null || hasAnswered();
+  }
+
+  void waitForFirstReads() {
+    firstClockRead.join();
+    firstViewRead.join();
+  }
+
+  void waitForNetworkTime() throws InterruptedException {
+    while (!hasNetworkTime()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
   }
 
   private static Instant computeMedian(Instant first, Instant second, Instant third) {

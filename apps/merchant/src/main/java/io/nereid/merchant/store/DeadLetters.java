@@ -53,6 +53,11 @@ public record DeadLetters(Sql sql) {
     return sql.update("UPDATE dead_letters SET retry_at = 0");
   }
 
+  /** Makes those letters due whose next attempt is after {@code timeMillis}. */
+  public void replayLettersAfter(long timeMillis) {
+    sql.update("UPDATE dead_letters SET retry_at = 0 WHERE retry_at > ?", timeMillis);
+  }
+
   public int deleteLetter(long sequence) {
     return sql.update("DELETE FROM dead_letters WHERE sequence = ?", sequence);
   }

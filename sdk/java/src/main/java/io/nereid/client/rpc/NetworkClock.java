@@ -37,18 +37,25 @@ public final class NetworkClock {
     if (lastRead == null || Math.abs(localMillis - lastReadLocalMillis) > MAX_SAMPLE_AGE_MILLIS) {
       lastReadLocalMillis = localMillis;
       lastRead =
-          servers
-              .getJson("/v1/time", Map.of(), ServerTime.class, READ_TIMEOUT)
-              .thenCompose(
-                  time ->
-                      confirmOffset(
-                          TimeUnit.MICROSECONDS.toMillis(time.timeMicros)
-                              - loop.currentTimeMillis()))
-              .thenAccept(offset -> offsetMillis = offset)
-              .exceptionally(unused -> null);
+          fetchOffset().thenAccept(offset -> offsetMillis = offset).exceptionally(unused -> null);
     }
     return lastRead.thenApply(
         unused -> Instant.ofEpochMilli(loop.currentTimeMillis() + offsetMillis));
+  }
+
+  /** Like {@link #readTime}, but it always asks a server, and fails without an answer. */
+  public CompletableFuture<Instant> fetchTime() {
+    return fetchOffset()
+        .thenApply(offset -> Instant.ofEpochMilli(loop.currentTimeMillis() + offset));
+  }
+
+  private CompletableFuture<Long> fetchOffset() {
+    return servers
+        .getJson("/v1/time", Map.of(), ServerTime.class, READ_TIMEOUT)
+        .thenCompose(
+            time ->
+                confirmOffset(
+                    TimeUnit.MICROSECONDS.toMillis(time.timeMicros) - loop.currentTimeMillis()));
   }
 
   /**
