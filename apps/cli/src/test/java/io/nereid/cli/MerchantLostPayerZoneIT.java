@@ -117,6 +117,9 @@ class MerchantLostPayerZoneIT {
         .containsSubsequence("deposit " + deliveredId, "invoice_paid " + deliveredId)
         .containsOnlyOnce("invoice_expired -")
         .doesNotContain("payment_late " + deliveredId);
+    List<String> eventIds =
+        expiryDatabase.call(sql -> sql.query("SELECT id FROM events", row -> row.getString(1)));
+    assertThat(eventIds).doesNotHaveDuplicates();
   }
 
   @Test
