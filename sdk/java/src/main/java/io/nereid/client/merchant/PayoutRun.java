@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,9 @@ public final class PayoutRun {
   private final IntConsumer progress;
   private final RowResult[] results;
   private final CompletableFuture<List<RowResult>> done = new CompletableFuture<>();
-  private int startedCount;
+  private final PayoutOrder order = new PayoutOrder();
+  private int readCount;
+  private int openCount;
   private int finishedCount;
   private boolean zoneSilent;
 
@@ -107,29 +110,44 @@ public final class PayoutRun {
   }
 
   private void startPayments() {
-    while (!done.isDone()
-        && startedCount < rows.size()
-        && startedCount - finishedCount < MAX_OPEN_PAYMENTS) {
-      int index = startedCount++;
-      PayoutPlan.Step step = plan.steps().get(index);
-      if (step instanceof PayoutPlan.Pay pay && zoneSilent) {
-        PayoutRow row = new PayoutRow(rows.get(index).line(), pay.payment());
-        results[index] = new RowResult(row, Status.NOT_SENT, false, null, "not started");
-        finishedCount++;
-      } else if (step instanceof PayoutPlan.Pay pay) {
-        startPayment(index, pay.validPayment());
-      } else if (step instanceof PayoutPlan.Skip skip) {
-        PayoutRow row = new PayoutRow(rows.get(index).line(), skip.payment());
-        results[index] = new RowResult(row, Status.FINAL, true, skip.transferId(), "");
-        progress.accept(++finishedCount);
-      } else {
-        done.completeExceptionally(
-            new MalformedException(
-                "line " + rows.get(index).line() + ": " + ((PayoutPlan.Reject) step).problem()));
+    while (!done.isDone() && openCount < MAX_OPEN_PAYMENTS) {
+      OptionalInt readyIndex = order.pollReadyIndex();
+      if (readyIndex.isPresent()) {
+        startRow(readyIndex.getAsInt());
+      } else if (readCount < rows.size()) {
+        readRow(readCount++);
+      } else if (openCount > 0) {
+        return;
+      } else if (!order.releasePostponedRows()) {
+        done.complete(Arrays.asList(results));
       }
     }
-    if (finishedCount == startedCount) {
-      done.complete(Arrays.asList(results));
+  }
+
+  private void readRow(int index) {
+    PayoutPlan.Step step = plan.steps().get(index);
+    if (step instanceof PayoutPlan.Pay pay) {
+      order.addRow(index, pay.payment().recipient().zone());
+    } else if (step instanceof PayoutPlan.Skip skip) {
+      PayoutRow row = new PayoutRow(rows.get(index).line(), skip.payment());
+      results[index] = new RowResult(row, Status.FINAL, true, skip.transferId(), "");
+      progress.accept(++finishedCount);
+    } else {
+      done.completeExceptionally(
+          new MalformedException(
+              "line " + rows.get(index).line() + ": " + ((PayoutPlan.Reject) step).problem()));
+    }
+  }
+
+  private void startRow(int index) {
+    PayoutPlan.Pay pay = (PayoutPlan.Pay) plan.steps().get(index);
+    if (zoneSilent) {
+      PayoutRow row = new PayoutRow(rows.get(index).line(), pay.payment());
+      results[index] = new RowResult(row, Status.NOT_SENT, false, null, "not started");
+      finishedCount++;
+    } else {
+      openCount++;
+      startPayment(index, pay.validPayment());
     }
   }
 
@@ -155,6 +173,8 @@ public final class PayoutRun {
             debit == null ? null : debit.transfer().id(),
             Objects.requireNonNullElse(result.message(), ""));
     zoneSilent |= result.status() == Status.UNKNOWN || result.status() == Status.NOT_SENT;
+    openCount--;
+    order.recordResult(result);
     progress.accept(++finishedCount);
     startPayments();
   }
