@@ -119,6 +119,20 @@ test("the CLI's webhook verifies only with its body, secret and time", async (co
   await assert.rejects(verifyWebhook(webhook, verifier), /webhook-timestamp/);
 });
 
+test("a webhook's event keeps its late mark and its decimal amount", async () => {
+  const { secret, body: eventJson } = recorded.webhook;
+  const body = eventJson.replace('"amount":"1250"', '"amount":"1250","late":true');
+  const timestamp = String(Math.floor(Date.now() / 1000));
+  const hmac = createHmac('sha256', Buffer.from(secret.slice(6), 'base64')).update(`id.${timestamp}.${body}`);
+  const headers = {
+    'webhook-id': 'id',
+    'webhook-timestamp': timestamp,
+    'webhook-signature': `v1,${hmac.digest('base64')}`,
+  };
+  const { data } = await verifyWebhook({ body, secret, headers }, verifier);
+  assert.deepEqual([data.late, data.decimalAmount], [true, '12.50']);
+});
+
 test('a batched webhook verifies each of its events', async () => {
   const { secret, body: eventJson } = recorded.webhook;
   const signBody = (body: string) => {

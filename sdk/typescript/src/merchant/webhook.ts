@@ -6,7 +6,7 @@ import { concatBytes } from '@noble/hashes/utils.js';
 import { base64 } from '@scure/base';
 import { address } from '../encoding/address.js';
 import { list, optional, parseJson, struct, type ValueOf } from '../encoding/codec.js';
-import { decodeUtf8, hash, text, u64, utf8Encoder } from '../encoding/primitives.js';
+import { bool, decodeUtf8, hash, text, u64, utf8Encoder } from '../encoding/primitives.js';
 import { InputError, requireEqual, requireEvidence } from '../errors.js';
 import { Receipt } from '../protocol/channel-types.js';
 import type { Verifier } from '../protocol/verifier.js';
@@ -25,7 +25,10 @@ const WebhookEvent = struct({
     counterparty: optional(address),
     reference: optional(text),
     amount: u64,
+    decimalAmount: optional(text),
     refundedPaymentId: optional(hash),
+    /** True if the payment arrived after the expiry of an invoice that the listening wallet issued. */
+    late: optional(bool),
   }),
   receipt: optional(Receipt),
 });
