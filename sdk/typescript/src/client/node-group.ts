@@ -69,6 +69,11 @@ export class NodeGroup {
     private readonly options: GroupOptions = {},
   ) {}
 
+  /** Returns one group for each node of this group. */
+  split(): NodeGroup[] {
+    return this.source.listUrls().map((url) => new NodeGroup({ listUrls: () => [url] }, this.fetch));
+  }
+
   fetchJson<T>(codec: Codec<T>, request: NodeRequest): Promise<T> {
     return this.fetchValue((body) => parseJson(codec, decodeUtf8(body)), request);
   }

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** The local clock, corrected by a server's. Owned by the event loop. */
 public final class NetworkClock {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_HEDGED_SERVERS = 4;
   private static final long MAX_SAMPLE_AGE_MILLIS = 60_000;
+
+  /** From a failed read's start, so that offline only some calls wait. */
+  private static final long MAX_FAILURE_AGE_MILLIS = 2 * READ_TIMEOUT.toMillis();
 
   /** Clocks that differ by less agree. */
   private static final long MAX_SKEW_MILLIS = 10_000;
@@ -31,16 +36,22 @@ public final class NetworkClock {
     this.servers = servers;
   }
 
-  /** Asks a server at most once a minute. Offline, it keeps the last correction. */
+  /**
+   * Asks a server unless one has answered in the last minute. Offline, it keeps the last
+   * correction.
+   */
   public CompletableFuture<Instant> readTime() {
     long localMillis = loop.currentTimeMillis();
-    if (lastRead == null || Math.abs(localMillis - lastReadLocalMillis) > MAX_SAMPLE_AGE_MILLIS) {
+    if (lastRead == null
+        || Math.abs(localMillis - lastReadLocalMillis)
+            > (lastRead.isCompletedExceptionally()
+                ? MAX_FAILURE_AGE_MILLIS
+                : MAX_SAMPLE_AGE_MILLIS)) {
       lastReadLocalMillis = localMillis;
-      lastRead =
-          fetchOffset().thenAccept(offset -> offsetMillis = offset).exceptionally(unused -> null);
+      lastRead = fetchOffset().thenAccept(offset -> offsetMillis = offset);
     }
-    return lastRead.thenApply(
-        unused -> Instant.ofEpochMilli(loop.currentTimeMillis() + offsetMillis));
+    return lastRead.handle(
+        (unused, ignored) -> Instant.ofEpochMilli(loop.currentTimeMillis() + offsetMillis));
   }
 
   /** Like {@link #readTime}, but it always asks a server, and fails without an answer. */
@@ -50,12 +61,34 @@ public final class NetworkClock {
   }
 
   private CompletableFuture<Long> fetchOffset() {
-    return servers
-        .getJson("/v1/time", Map.of(), ServerTime.class, READ_TIMEOUT)
+    return fetchServerTime()
         .thenCompose(
             time ->
                 confirmOffset(
                     TimeUnit.MICROSECONDS.toMillis(time.timeMicros) - loop.currentTimeMillis()));
+  }
+
+  /** A call leaves a silent server only after {@link #READ_TIMEOUT}, so others are asked too. */
+  private CompletableFuture<ServerTime> fetchServerTime() {
+    CompletableFuture<ServerTime> time = requestTime(servers, READ_TIMEOUT).copy();
+    loop.schedule(
+        HEDGE_DELAY,
+        () -> {
+          if (!time.isDone()) {
+            for (ServerGroup server : servers.split().stream().limit(MAX_HEDGED_SERVERS).toList()) {
+              Futures.observe(
+                  loop,
+                  requestTime(server, READ_TIMEOUT.minus(HEDGE_DELAY)),
+                  time::complete,
+                  unused -> {});
+            }
+          }
+        });
+    return time;
+  }
+
+  private static CompletableFuture<ServerTime> requestTime(ServerGroup group, Duration timeout) {
+    return group.getJson("/v1/time", Map.of(), ServerTime.class, timeout);
   }
 
   /**
