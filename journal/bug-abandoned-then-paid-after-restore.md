@@ -27,3 +27,4 @@ and the 10 s by which `zone_time` may lead a block. The SDKs' own lifetime of 20
 A browser's or an application's own store has no such file, and one that an earlier release last opened has no record. Take two runs that differ only in whether the other
 device has a transfer in the network. The store's files and every server's answers are the same in both, so a lookup must answer the same. Only a wait of 40 s in every lookup of
 every wallet would tell them apart, and a live device could still sign after that. `RestoreTest.paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore` is expected to fail.
+For a store of an earlier release, one wait at its first start would be enough. That was not built, since it would also make every upgraded original answer `unknown` for 40 s.

@@ -18,4 +18,7 @@ A zone's watchtowers may now ask each other for such a search (peer version 3). 
 **Open.** A node that lies can still omit a match: the expected failure in `moves-and-exits.test.ts` changes the reference in the search's URL. A signature on the answer would not help,
 since each replica holds the zone's key. A state commits only to its predecessor, so the only proof of absence is every state that the store lacks, as `payouts` reads them. The cold
 start's limit of 25 KB allows about ten. A commitment to the paid references in each state would be a new protocol, and would cover no existing history.
+
+**Failed attempt.** The Java wallet was changed to read its whole gap instead of searching. With only 300 earlier payments, a restored wallet then received 411,546 bytes before it had paid,
+against `ColdStartTest`'s limit of 15,000, and three of that class's five tests failed. The cost grows with the history, and a TypeScript store, which keeps none, would pay it at every start.
 Reading only short gaps in full would make that test pass, but protect no longer history. Asking two nodes does not help behind a gateway, which relays both answers.
