@@ -14,6 +14,9 @@ Listing only the terms was rejected: no signed event confirms them, so a forged 
 
 **A second bug.** Watchtowers that returned had a reported credit in their chain, and the server reported it again, as `payment_duplicate`. That held for deliveries too. The table `ledger_credits` now names the credits to skip.
 
+**A fault of the first fix,** which a model-run tester found on real processes. After a crash between the matcher's commit and the recorder's, an invoice is paid by a credit that has no event, and that credit's receipt was reported as
+`payment_duplicate`. A payment from the ledger now treats such an invoice as open, unless this term's matcher has reached the credit and so will report it.
+
 **Test.** `MerchantFallbackIT` and `IncomingTransfersTest.listsEachReceiptOfALostZoneOnceAcrossACrash`.
 
 **Cost.** A second kind of record in the ledger's `transfers/`, at most 250,000 of them, and one more query for each batch of credits.

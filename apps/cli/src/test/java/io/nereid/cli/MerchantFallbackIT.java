@@ -46,10 +46,12 @@ class MerchantFallbackIT {
       Wallet neighbour = shop.createPayer("neighbour");
       Receipt readReceipt;
       try (MerchantServer _ = shop.startServer(shop.wallet, shop.database)) {
-        List.of("read", "in books", "above books").forEach(name -> shop.createInvoice(name, 10));
+        List.of("read", "matched", "in books", "above books")
+            .forEach(name -> shop.createInvoice(name, 10));
         readReceipt = payInvoice(payer, shop, "read");
         shop.waitForWebhooks("invoice_paid", 1);
       }
+      Receipt matchedReceipt = payInvoice(payer, shop, "matched");
       Receipt unreadReceipt = payInvoice(payer, shop, "in books");
       waitForHead(
           connection,
@@ -73,22 +75,32 @@ class MerchantFallbackIT {
               network
                   .getLedger()
                   .fileClaims(
-                      List.of(new Claim.Received(readReceipt), new Claim.Received(unreadReceipt)),
+                      List.of(
+                          new Claim.Received(readReceipt),
+                          new Claim.Received(matchedReceipt),
+                          new Claim.Received(unreadReceipt)),
                       Deadline.after(network.getLoop(), TIMEOUT)));
+      // A crash between the matcher's commit and the recorder's leaves these rows.
+      shop.database.call(
+          sql ->
+              sql.update(
+                  "UPDATE invoices SET status = 'PAID', payment_sequence = CASE reference WHEN 'matched' THEN 2 ELSE 4 END WHERE reference IN ('matched', 'above books')"));
 
       shop.startServer(shop.wallet, shop.database);
 
-      shop.waitForWebhooks("invoice_paid", 3);
+      waitUntil(() -> listEvents(shop), events -> events.size() >= 4);
       List<String> expectedEvents =
           List.of(
               "invoice_paid read payment_received",
+              "invoice_paid matched ledger_credit",
               "invoice_paid in books ledger_credit",
               "invoice_paid above books ledger_credit");
       assertThat(listEvents(shop)).containsExactlyInAnyOrderElementsOf(expectedEvents);
+      shop.waitForWebhooks("invoice_paid", 4);
 
       watchtowers.forEach(cluster::start);
 
-      waitUntil(() -> shop.get("/v1/status").get("credit_cursor").asLong(), cursor -> cursor == 3);
+      waitUntil(() -> shop.get("/v1/status").get("credit_cursor").asLong(), cursor -> cursor == 4);
       assertThat(listEvents(shop)).containsExactlyInAnyOrderElementsOf(expectedEvents);
     }
   }

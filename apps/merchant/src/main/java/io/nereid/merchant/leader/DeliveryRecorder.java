@@ -19,14 +19,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a payment that the ledger has delivered the event of a payment, and pays its invoice. If
  * its lookup fails, it is reported as a deposit, and gets that event when a later lookup succeeds.
+ *
+ * @param matchedSequence the last credit that has its event, or will get it in this term
  */
-record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Signal eventSignal) {
+record DeliveryRecorder(
+    Lease lease,
+    DeliveryFinder finder,
+    ZoneMonitor zone,
+    Signal eventSignal,
+    AtomicLong matchedSequence) {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int RETRY_BATCH_SIZE = 256;
 
@@ -136,7 +144,7 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
         payment, lease.database().canStore(reference) ? reference : null, timeMillis);
   }
 
-  private static List<Event> matchInvoices(Invoices invoices, List<Delivery> deliveries) {
+  private List<Event> matchInvoices(Invoices invoices, List<Delivery> deliveries) {
     if (deliveries.isEmpty()) {
       return List.of();
     }
@@ -155,6 +163,10 @@ record DeliveryRecorder(Lease lease, DeliveryFinder finder, ZoneMonitor zone, Si
           && sequence > 0
           && sequence <= priorSequences.getOrDefault(invoice.reference(), 0L)) {
         invoice = null;
+      }
+      if (invoice != null && sequence == 0) {
+        // An earlier term may have matched this very payment, and ended before its event.
+        invoice = invoice.rewindTo(matchedSequence.get());
       }
       Event.Type type = classifyDelivery(delivery, invoice);
       if (invoice != null && type == Event.Type.INVOICE_PAID) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +43,13 @@ final class InvoiceMatcher {
   private final Amounts amounts;
   private final BlockingQueue<List<Match>> batches = new ArrayBlockingQueue<>(8);
   private final DeliveryFinder finder;
+  private final AtomicLong matchedSequence;
   private final Signal recordSignal = new Signal();
   private volatile long recordedSequence;
 
-  InvoiceMatcher(Lease lease, CreditFeed feed, DeliveryFinder finder) {
-    this.finder = finder;
+  InvoiceMatcher(Lease lease, CreditFeed feed, DeliveryRecorder deliveries) {
+    this.finder = deliveries.finder();
+    this.matchedSequence = deliveries.matchedSequence();
     this.lease = lease;
     this.feed = feed;
     this.amounts = feed.getViewer().getAmounts();
@@ -92,6 +95,8 @@ final class InvoiceMatcher {
     while (lease.database().call(sql -> new UnresolvedDeposits(sql).holdsInvoice(references))) {
       Thread.sleep(RECORD_TIMEOUT);
     }
+    // Before the transaction, so that whoever sees its payments also sees this.
+    matchedSequence.set(credits.getLast().getCreditSequence());
     Map<Long, StoredInvoice> invoices =
         lease.callFencedOnInvoices(sql -> applyCredits(new Invoices(sql), candidates));
     batches.put(

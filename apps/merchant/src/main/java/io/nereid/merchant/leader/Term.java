@@ -15,6 +15,7 @@ import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The leader's work in one epoch. Any failure ends the term, and the next one starts from the
@@ -47,9 +48,10 @@ record Term(
             lease,
             new DeliveryFinder(feed.getConnection(), config.signer().toCredentials()),
             zone,
-            eventSignal);
+            eventSignal,
+            new AtomicLong(cursors.creditCursor()));
     workers.startWorker("delivery-recorder", deliveries::retryLookups);
-    InvoiceMatcher matcher = new InvoiceMatcher(lease, feed, deliveries.finder());
+    InvoiceMatcher matcher = new InvoiceMatcher(lease, feed, deliveries);
     workers.startWorker("invoice-matcher", matcher::matchCredits);
     workers.startWorker(
         "credit-recorder",
