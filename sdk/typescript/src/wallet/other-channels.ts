@@ -31,7 +31,7 @@ export class OtherChannels {
 
   /** Whether the next transfer needs `setOwnFlag`, and a search after it. */
   needsSearchAfterFlag(): boolean {
-    return this.state.sequence === 0n && !this.#hasSearchedAfterFlag && !this.#hasStartedPaying();
+    return this.state.sequence === 0n && !this.#hasSearchedAfterFlag;
   }
 
   /** Whether `findDebits` reads another zone for a reference. */
@@ -108,10 +108,12 @@ export class OtherChannels {
     return !earlierZones || !(isSearchFinal || this.#hasStartedPaying()) || this.#isOwnChannelClosed();
   }
 
-  /** Whether the zone has signed, or may still sign, a first transfer that followed this store's flag and search. */
+  /**
+   * Whether a state has followed this store's flag, search and first transfer. An open transfer does not count:
+   * a wallet of an earlier release, which reads no flag, may have paid since.
+   */
   #hasStartedPaying(): boolean {
-    const { state } = this;
-    return state.isFirstTransferSigned && (state.sequence > 0n || state.attempts.list().length > 0);
+    return this.state.isFirstTransferSigned && this.state.sequence > 0n;
   }
 
   #isOwnChannelClosed(): boolean {
@@ -161,7 +163,8 @@ export class OtherChannels {
       (zone) => !state.earlierZones?.includes(zone),
     );
     const foundZones: number[] = [];
-    while (zones.length > 0) {
+    // The read of the own channel's head may show meanwhile that the first transfer was signed.
+    while (zones.length > 0 && this.#needsSearch()) {
       const { usedZones, unknownZones } = await keyChannels.searchZones(zones, signal);
       foundZones.push(...(await keyChannels.omitUnusedChannels(usedZones, isFirstSearch, signal)));
       zones = unknownZones;

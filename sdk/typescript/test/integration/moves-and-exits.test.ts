@@ -180,7 +180,7 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
   });
 
   for (const reachesZone of [false, true])
-    test(`needs no other zone after a first payment without an answer (reaches the zone: ${reachesZone})`, async () => {
+    test(`needs no other zone after a first payment without an answer only if it is signed (${reachesZone})`, async () => {
       const call = new AbortController();
       const { key, store, payer, shop, rent } = await createPayer(async (url, init) => {
         if (!url.includes('/v1/transfers')) return fetch(url, init);
@@ -192,6 +192,14 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
       await payer.close();
       const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
       const reopened = await openWallet(cluster, { key, store, fetch: fault.fetch });
+      if (!reachesZone) {
+        // A wallet of an earlier release, which reads no flag, may have paid in the silent zone.
+        assertStatus(
+          await reopened.pay({ ...rent, reference: 'tea' }, { timeoutMillis: 15_000 }),
+          'not_sent',
+        );
+        fault.isActive = false;
+      }
       for (const reference of ['tea', 'rent'])
         assertStatus(await reopened.pay({ ...rent, reference }, { timeoutMillis: 60_000 }), 'final');
       assert.equal(await shop.getBalance(), 140n);
