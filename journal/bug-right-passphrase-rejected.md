@@ -9,8 +9,9 @@ A service manager or cron starts programs in such a locale. The failed run's loc
 
 **Wrong guess.** A rare fault in Argon2id or the cipher, since the test passed when it was run again from a shell.
 
-**Fix.** The launcher replaces an ASCII locale for every command.
+**Fix.** The launcher replaces an ASCII locale for every command. A model-run tester of that fix found the same error with `LANG=C.UTF-8` and an `LC_TIME` that is not installed, as ssh forwards it.
+The JVM then uses ASCII too, so the launcher also replaces a locale about which `locale` warns.
 
-**Test.** `LostZoneJourneyIT` starts `merchant serve` with `LC_ALL=C`. Without the fix it fails with that message.
+**Test.** `LostZoneJourneyIT` starts `merchant serve` with `LC_ALL=C`. Without the fix it fails with that message. It also pays with such an `LC_TIME`.
 
 **Cost.** One call of `locale` at each start.

@@ -13,4 +13,5 @@ Any other channel sees the flag, and so cannot have started. An earlier release'
 
 **Test.** `FirstPaymentTimeoutTest`, whose four cases fail without the fix, and "needs no other zone after a first payment" in `moves-and-exits.test.ts`.
 
-**Cost.** One more record in the wallet's store.
+**Cost.** One more record in the wallet's store. While the first transfer is open, its repeat no longer finds a payment that a wallet of an earlier release has just made from another zone.
+A model-run tester showed that it then pays twice. Such a wallet reads no flag, so that transfer could already do the same on its way; every device of a key must be upgraded.

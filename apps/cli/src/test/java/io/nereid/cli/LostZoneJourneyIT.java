@@ -29,8 +29,10 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
     // The shell makes the bytes, so that the test's own locale cannot change them.
     String payRent = "pay -w old " + shop + " 10 -r \"$(printf 'Miete-M\\303\\244rz')\"";
     runWallet(0, payRent);
-    assertThat(runInLocale("C", 0, payRent)).contains("paid earlier");
-    Run merchant = startInLocale("C", "merchant serve -w shop --port 0");
+    assertThat(runInLocale("LC_ALL=C", 0, payRent)).contains("paid earlier");
+    assertThat(runInLocale("LC_ALL= LANG=C.UTF-8 LC_TIME=xx_XX", 0, payRent))
+        .contains("paid earlier");
+    Run merchant = startInLocale("LC_ALL=C", "merchant serve -w shop --port 0");
     merchant.waitUntilPrinted("Merchant API");
     merchant.process().destroyForcibly().waitFor();
 
@@ -78,7 +80,7 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
   }
 
   private String runWallet(int expectedExitCode, String arguments) throws Exception {
-    return runInLocale("C.UTF-8", expectedExitCode, arguments);
+    return runInLocale("LC_ALL=C.UTF-8", expectedExitCode, arguments);
   }
 
   private String runInLocale(String locale, int expectedExitCode, String arguments)
@@ -89,7 +91,7 @@ class LostZoneJourneyIT extends ReleaseArchiveFixture {
   private Run startInLocale(String locale, String arguments) throws Exception {
     return startProcess(
         "sh -c",
-        "exec env LC_ALL=%s NEREID_CLUSTER=deployment/client.json NEREID_PASSPHRASE=\"$(printf 'geh\\303\\251im')\" ./nereid %s"
+        "exec env %s NEREID_CLUSTER=deployment/client.json NEREID_PASSPHRASE=\"$(printf 'geh\\303\\251im')\" ./nereid %s"
             .formatted(locale, arguments));
   }
 }
