@@ -54,14 +54,12 @@ final class ChannelSearch {
   }
 
   /**
-   * Returns whether the zone has signed, or may still sign, a first transfer that followed this
-   * store's flag and search. Its call may have ended.
+   * Returns whether this store's first transfer is in flight, or was followed by a state. An orphan
+   * does not count: a wallet of an earlier release, which reads no flag, may have paid since.
    */
-  boolean hasStartedPaying() {
+  private boolean hasStartedPaying() {
     return store.getZoneSearch().isFirstTransferSigned()
-        && (store.getLatestSequence() > 0
-            || store.getSignedSequence() > 0
-            || !store.getOrphans().listAll().isEmpty());
+        && (store.getLatestSequence() > 0 || store.getSignedSequence() > 0);
   }
 
   boolean needsSearch() {

@@ -79,8 +79,7 @@ final class OtherChannels {
   boolean needsSearchAfterFlag() {
     return store.getSignedSequence() == 0
         && store.getLatestSequence() == 0
-        && !hasSearchedAfterFlag
-        && !search.hasStartedPaying();
+        && !hasSearchedAfterFlag;
   }
 
   CompletableFuture<Void> setOwnFlag(Duration timeout) {
