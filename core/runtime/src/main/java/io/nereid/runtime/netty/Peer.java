@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The connections to one node, and the messages that wait for one.
  *
- * <p>An unresponsive connection stays in use until its replacement has completed a handshake. So a
- * paused peer loses no message, and a healed partition does not wait for TCP's backoff.
+ * <p>An unresponsive connection stays in use until another has completed a handshake or received a
+ * message. So a paused peer loses no message, and a healed partition does not wait for TCP's
+ * backoff.
  *
  * <p>Two processes can have the node's name, such as a replaced replica that returns before its
  * certificate is revoked. The one that answers at the node's address then gets all the traffic.
@@ -95,7 +96,12 @@ final class Peer implements PeerConnection.Listener {
     if (inbound != null) {
       inbound.sendHeartbeatIfDue(now);
     }
+    PeerConnection preferred = prefersOutbound ? outbound : inbound;
     PeerConnection redundant = prefersOutbound ? inbound : outbound;
+    // A paused peer sends nothing, so this closes only a connection whose route has failed.
+    if (preferred != null && redundant != null && preferred.isSupersededBy(redundant)) {
+      preferred.close();
+    }
     if (redundant != null && !redundant.equals(getActiveConnection()) && redundant.isIdle(now)) {
       redundant.close();
     }

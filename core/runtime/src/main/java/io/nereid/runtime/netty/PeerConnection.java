@@ -153,6 +153,13 @@ final class PeerConnection extends ByteToMessageDecoder {
     return awaitsReply && now - awaitsReplySince >= UNRESPONSIVE_AFTER_NANOS;
   }
 
+  /**
+   * Returns true if {@code other} has received a message while this connection was unresponsive.
+   */
+  boolean isSupersededBy(PeerConnection other) {
+    return !other.closed && isUnresponsive(other.lastDataTime);
+  }
+
   /** Returns true if no message is in flight in either direction, as far as this end can tell. */
   boolean isIdle(long now) {
     return !awaitsReply && now - lastDataTime >= UNRESPONSIVE_AFTER_NANOS;

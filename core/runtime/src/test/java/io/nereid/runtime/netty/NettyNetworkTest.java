@@ -218,6 +218,27 @@ class NettyNetworkTest {
     }
   }
 
+  /**
+   * {@code second} prefers its own connection, which is not overdue yet when the peer's arrives.
+   */
+  @Test
+  void movesToThePeersConnectionDuringAOneWayPartition() throws Exception {
+    try (BlackholeProxy proxy = new BlackholeProxy(first.port)) {
+      second.setPeer(FIRST, proxy.getPort());
+      second.send(FIRST, PAYLOAD);
+      takeNext(first.inbox);
+      first.send(SECOND, PAYLOAD);
+      takeNext(second.inbox);
+      proxy.setPartitioned(true);
+      first.sendRepeatedly(SECOND, PAYLOAD);
+      takeNext(second.inbox);
+
+      second.sendRepeatedly(FIRST, PAYLOAD);
+
+      assertThat(takeNext(first.inbox).sender).isEqualTo(SECOND);
+    }
+  }
+
   @Test
   void dropsMessagesBeyondTheQueueLimitOfAPausedPeer() throws Exception {
     connect();
