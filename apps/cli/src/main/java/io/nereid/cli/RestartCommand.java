@@ -44,7 +44,7 @@ final class RestartCommand implements Callable<Integer> {
   @Option(
       names = "--allow-expired",
       description =
-          "Restarts processes whose certificates have expired by the local clock together, without checks.")
+          "Restarts processes whose certificates have expired by the local clock, and stopped ones, together and without checks.")
   boolean allowExpired;
 
   @Override

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RollingRestart {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+  private static final String REFUSAL_ERROR = "Connection refused";
 
   private final Topology topology;
   private final Supplier<NetworkHealth> assessNetwork;
@@ -37,8 +38,9 @@ public final class RollingRestart {
   }
 
   /**
-   * With {@code allowExpired}, processes whose certificates have expired restart without checks.
-   * The local clock judges the expiry, so such a process may still be serving a zone.
+   * With {@code allowExpired}, stopped processes and those whose certificates have expired restart
+   * without checks. The local clock judges the expiry, so such a process may still be serving a
+   * zone.
    */
   public RollingRestart(
       Topology topology, Supplier<NetworkHealth> assessNetwork, boolean allowExpired) {
@@ -100,11 +102,11 @@ public final class RollingRestart {
             .sorted(Comparator.comparing(process -> listFailures(health, process).isEmpty()))
             .toList();
     List<String> expired = plan.stream().filter(process -> isExpired(health, process)).toList();
-    if (!expired.isEmpty()) {
-      if (!allowExpired) {
-        throw describeExpiry(health, expired.getFirst());
-      }
-      // The others' problems may end with the expiries. Each is still checked before its restart.
+    if (!expired.isEmpty() && !allowExpired) {
+      throw describeExpiry(health, expired.getFirst());
+    }
+    if (!listUncheckedProcesses(health, plan).isEmpty()) {
+      // The others' problems may end with these restarts. Each is still checked before its own.
       return plan;
     }
     for (int index = 0; index < plan.size(); index++) {
@@ -129,15 +131,39 @@ public final class RollingRestart {
       List<String> processes, Consumer<String> restartProcess, Duration timeout) {
     List<String> plan = planRestarts(processes);
     NetworkHealth health = assessNetwork.get();
-    // No zone can use an expired process, and none recovers while its peers are expired.
-    List<String> expired =
-        plan.stream().filter(process -> allowExpired && isExpired(health, process)).toList();
-    expired.forEach(restartProcess);
-    expired.forEach(process -> waitForRecovery(process, getStartTime(health, process), timeout));
+    List<String> unchecked = listUncheckedProcesses(health, plan);
+    unchecked.forEach(restartProcess);
+    unchecked.forEach(process -> waitForRecovery(process, getStartTime(health, process), timeout));
     plan.stream()
-        .filter(process -> !expired.contains(process))
+        .filter(process -> !unchecked.contains(process))
         .forEach(process -> restartProcess(process, restartProcess, timeout));
     return plan;
+  }
+
+  /**
+   * Returns the processes that {@code allowExpired} restarts together: no zone can use them, and
+   * none recovers without its peers. The stopped ones count, since an expired process cannot start,
+   * and come last, since their restart command may fail for another reason.
+   */
+  private List<String> listUncheckedProcesses(NetworkHealth health, List<String> plan) {
+    return allowExpired
+        ? Stream.concat(
+                plan.stream().filter(process -> isExpired(health, process)),
+                plan.stream().filter(process -> isStopped(health, process)))
+            .toList()
+        : List.of();
+  }
+
+  /** Only a refused connection counts: a process that times out may still serve its zones. */
+  private boolean isStopped(NetworkHealth health, String process) {
+    List<Problem> failures = listFailures(health, process);
+    return topology.listHostedNodes(process).stream()
+        .filter(node -> health.sealedZones().stream().noneMatch(node::isReplicaOf))
+        .allMatch(
+            node ->
+                failures.stream()
+                    .anyMatch(
+                        it -> node.equals(it.node()) && it.message().endsWith(REFUSAL_ERROR)));
   }
 
   /** Restarts {@code process} once no zone needs it. Returns the health after its recovery. */

@@ -17,8 +17,10 @@ import io.nereid.simulator.Topologies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -26,11 +28,13 @@ import org.junit.jupiter.api.Test;
 /** A rolling restart of nodes whose certificates have expired. */
 class ExpiredCertificatesTest {
   private static final String EXPIRY_MESSAGE = "NotAfter: Thu Jan 01 00:00:00 UTC 2026";
+  private static final String REFUSAL_MESSAGE = "cannot connect to z:7401: Connection refused";
 
   private final Topology topology =
       Placement.createTopology(Specs.create("x y z", "a b c"), Placement.Isolation.SEPARATE_HOSTS);
   private final List<String> processes = List.copyOf(topology.getProcesses().keySet());
   private final Set<String> expiredProcesses = new HashSet<>();
+  private final Map<String, String> connectionErrors = new HashMap<>();
   private final List<String> restartedProcesses = new ArrayList<>();
 
   @Test
@@ -53,6 +57,43 @@ class ExpiredCertificatesTest {
 
     assertThat(expiredProcesses).isEmpty();
     assertThat(restartedProcesses).endsWith("watchtower-0", "watchtower-1");
+  }
+
+  /** A process with an expired certificate refuses to start, so it cannot show the expiry. */
+  @Test
+  void startsAStoppedProcessBeforeItAwaitsTheExpiredOnes() {
+    expiredProcesses.addAll(processes);
+    expiredProcesses.remove("watchtower-2");
+    connectionErrors.put("watchtower-2", REFUSAL_MESSAGE);
+
+    restartProcesses(processes, true);
+
+    assertThat(restartedProcesses)
+        .containsExactlyInAnyOrderElementsOf(processes)
+        .endsWith("watchtower-2");
+  }
+
+  @Test
+  void finishesARunThatWasInterruptedBeforeTheStoppedProcess() {
+    restartedProcesses.addAll(List.of("watchtower-0", "watchtower-1"));
+    connectionErrors.put("watchtower-2", REFUSAL_MESSAGE);
+
+    restartProcesses(processes, true);
+
+    assertThat(restartedProcesses.subList(2, restartedProcesses.size()))
+        .containsExactlyInAnyOrderElementsOf(processes)
+        .startsWith("watchtower-2");
+  }
+
+  /** It may be cut off from the operator alone, and still serve its zones. */
+  @Test
+  void keepsAProcessThatTimesOutRunningBesideAnExpiredPeer() {
+    expiredProcesses.add("watchtower-0");
+    connectionErrors.put("watchtower-2", "cannot connect to z:7401: connection timed out");
+
+    assertThatThrownBy(() -> restartProcesses(List.of("watchtower-2"), true))
+        .hasMessageContaining("watchtower-2 was not stopped");
+    assertThat(restartedProcesses).isEmpty();
   }
 
   @Test
@@ -125,12 +166,13 @@ class ExpiredCertificatesTest {
             names,
             process -> {
               expiredProcesses.remove(process);
+              connectionErrors.remove(process);
               restartedProcesses.add(process);
             },
             Duration.ZERO);
   }
 
-  /** A restarted node recovers only once no certificate is expired. */
+  /** A restarted node recovers only once no certificate is expired, and all nodes answer. */
   private NetworkHealth assessNetwork() {
     List<Problem> problems = new ArrayList<>();
     List<NodeStatus> nodes = new ArrayList<>();
@@ -147,7 +189,11 @@ class ExpiredCertificatesTest {
       if (expiredProcesses.contains(node.toString())) {
         problems.add(new Problem(node, null, "certificate_expired", true, EXPIRY_MESSAGE));
         report = null;
-      } else if (isRestarted && !expiredProcesses.isEmpty()) {
+      } else if (connectionErrors.containsKey(node.toString())) {
+        problems.add(
+            new Problem(node, null, "unreachable", true, connectionErrors.get(node.toString())));
+        report = null;
+      } else if (isRestarted && !(expiredProcesses.isEmpty() && connectionErrors.isEmpty())) {
         problems.add(new Problem(node, null, "recovering", true, "recovering"));
       }
       nodes.add(new NodeStatus(node, "", null, report, null));
