@@ -273,6 +273,24 @@ class AuditTest {
     assertThat(pools).isSorted().contains(Int128.of(DEPOSIT), POOL, POOL.add(5));
   }
 
+  @Test
+  void provesEveryPastEpochOfAZonesOutage() {
+    ledger.runForBlocks(2);
+    long firstEpoch = ledger.verifyNextCut(0).epoch();
+    cluster.listReplicas(1).forEach(Host::losePower);
+    simulation.runFor(Duration.ofSeconds(12));
+
+    AuditResult last = ledger.verifyNextCut(0);
+    assertThat(last.zonesWithoutCheckpoint()).containsExactly(1);
+    for (long epoch = firstEpoch; epoch <= last.epoch(); epoch++) {
+      AuditProof proof = ledger.fetchProof(0, Map.of("epoch", "" + epoch));
+      long expectedEpoch = epoch;
+      assertThatCode(() -> verifier.verifyEpoch(proof, expectedEpoch))
+          .as("epoch %d", epoch)
+          .doesNotThrowAnyException();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "0, false, overpaid by 600",

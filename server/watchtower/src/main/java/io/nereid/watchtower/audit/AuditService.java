@@ -91,7 +91,7 @@ public final class AuditService {
     this.completedAtNanos = provedAtNanos;
     this.ledgerAdvancedAtNanos = provedAtNanos;
     this.source = source;
-    this.exchange = new ReportExchange(env, topology, source);
+    this.exchange = new ReportExchange(env, topology, source, () -> getLedgerHeight() - 1);
     this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
     this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
     ledger.followHead(this::cacheHead);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Asks the watchtowers of zones for reports, and answers theirs. Owned by the event loop. */
 final class ReportExchange {
@@ -23,13 +24,17 @@ final class ReportExchange {
   private final Environment env;
   private final Topology topology;
   private final ReportSource source;
+  private final LongSupplier getLatestEpoch;
   private final Map<Long, BiConsumer<NodeId, AttestedResponse>> receivers = new HashMap<>();
   private int openReadCount;
 
   /** Since the last response of another watchtower. */
   private int unansweredRequestCount;
 
-  ReportExchange(Environment env, Topology topology, ReportSource source) {
+  /** {@code getLatestEpoch} returns the last epoch that the ledger has closed. */
+  ReportExchange(
+      Environment env, Topology topology, ReportSource source, LongSupplier getLatestEpoch) {
+    this.getLatestEpoch = getLatestEpoch;
     this.env = env;
     this.topology = topology;
     this.source = source;
@@ -89,7 +94,8 @@ final class ReportExchange {
               sender.accept(
                   new AttestedResponse(
                       new Response(request.requestId(), zone, report),
-                      source.attestHead(zone, request.epoch(), report)));
+                      source.attestHead(
+                          zone, request.epoch(), getLatestEpoch.getAsLong(), report)));
             });
       }
     }

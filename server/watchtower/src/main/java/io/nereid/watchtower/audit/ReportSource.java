@@ -62,12 +62,16 @@ public final class ReportSource {
     return statement.signAbsence(key, zone, ledger);
   }
 
-  /** Attests the position of {@code report} if the zone is down, and else returns null. */
-  @Nullable HeadAttestation attestHead(int zone, long epoch, ZoneReport report) {
+  /**
+   * Attests the position of {@code report} if the zone is down, and else returns null. The epochs
+   * up to {@code latestEpoch} count as missed too, so that the first epoch of an outage has a
+   * proof.
+   */
+  @Nullable HeadAttestation attestHead(int zone, long epoch, long latestEpoch, ZoneReport report) {
     ZonePosition position = report.position();
     return (position instanceof ZonePosition.LatestBlock
                 || position instanceof ZonePosition.NoBlock)
-            && epoch - report.closedEpoch() >= MIN_MISSED_EPOCHS
+            && Math.max(epoch, latestEpoch) - report.closedEpoch() >= MIN_MISSED_EPOCHS
             && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent()
         ? HeadAttestation.sign(
             key, new HeadAttestation.Message(networkId, zone, epoch, position.getHeight()))
