@@ -8,6 +8,7 @@ import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.WatchtowerStatus;
 import io.nereid.protocol.audit.AuditProof;
@@ -105,10 +106,21 @@ class ZoneOperatorTest {
             cluster.getOperatorKey(),
             0,
             _ -> cluster.listReplicas(0).forEach(Host::pause));
+    // The replicas run and pass their checks, so only the countdown can delay the retirement.
+    simulation
+        .getNetwork()
+        .dropMessages(
+            sent ->
+                sent.decode(LedgerTopics.REQUESTS).orElse(null)
+                    instanceof LedgerTopics.SubmitClaims);
+    cluster.listReplicas(0).forEach(Host::resume);
     CompletableFuture<ZoneAccount> rotation =
         pausingOperator.rotateKey(this::prepareKey, null, TIMEOUT);
     runBlocks(3);
-    cluster.listReplicas(0).forEach(Host::resume);
+    ZoneAccount waiting = cluster.await(operator.readAccount(TIMEOUT));
+    assertThat(waiting.unacknowledgedSince()).isPositive();
+    assertThat(waiting.isKeyRetired()).isFalse();
+    simulation.getNetwork().dropMessages(_ -> false);
     cluster.await(rotation);
 
     // The replicas pause at the retirement, so the rebuild outlasts the rest of the countdown.
