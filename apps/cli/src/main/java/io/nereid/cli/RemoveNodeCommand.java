@@ -20,10 +20,20 @@ abstract class RemoveNodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "NODE", description = "Its name in the topology.")
   String name;
 
+  private final NodeId.Role role;
+
+  private RemoveNodeCommand(NodeId.Role role) {
+    this.role = role;
+  }
+
   @Command(
       name = "remove-gateway",
       description = "Removes a gateway from the topology, and revokes its certificates.")
   static final class Gateway extends RemoveNodeCommand {
+    Gateway() {
+      super(NodeId.Role.GATEWAY);
+    }
+
     @Override
     Topology planRemoval(Deployment deployment, NodeId node) {
       return Placement.removeGateway(deployment.readNetwork().topology(), node);
@@ -34,6 +44,10 @@ abstract class RemoveNodeCommand implements Callable<Integer> {
       name = "remove-watchtower",
       description = "Removes a drained watchtower from the topology, and revokes its certificates.")
   static final class Watchtower extends RemoveNodeCommand {
+    Watchtower() {
+      super(NodeId.Role.WATCHTOWER);
+    }
+
     @Override
     Topology planRemoval(Deployment deployment, NodeId node) {
       WatchtowerDrain.requireFinished(deployment);
@@ -52,12 +66,15 @@ abstract class RemoveNodeCommand implements Callable<Integer> {
   private int removeNode() {
     NodeId node = NodeId.parse(name);
     Deployment deployment = options.getDeployment();
-    Topology next = planRemoval(deployment, node);
+    boolean isRemoved = node.role() == role && deployment.isRemoved(node);
+    Topology next = isRemoved ? deployment.readNetwork().topology() : planRemoval(deployment, node);
     if (options.isDryRun) {
       return options.printPlan(
           output, "revoke " + node + ", and keep " + next.listNames(node.role()));
     }
-    deployment.removeNode(node, next);
+    if (!isRemoved) {
+      deployment.removeNode(node, next);
+    }
     output.printResult(
         Map.of("removed", node),
         "Removed %s. Stop it, and copy revoked.json and client.json to every other node."

@@ -62,6 +62,27 @@ class InterruptedCommandTest {
     assertThat(temporary).doesNotExist();
   }
 
+  /** A run that is killed after its last write has printed no result. */
+  @Test
+  void finishedRemovalCanBeRepeated() {
+    assertThat(runOperator("add-gateway", "127.0.0.8").exitCode()).isZero();
+    assertThat(runOperator("add-gateway", "127.0.0.9").exitCode()).isZero();
+    CommandResult first = runOperator("remove-gateway", "gateway-1");
+    assertThat(first.exitCode()).as(first.err()).isZero();
+
+    CommandResult repeated = runOperator("remove-gateway", "gateway-1");
+
+    assertThat(repeated.exitCode()).as(repeated.err()).isZero();
+    assertThat(repeated.out()).isEqualTo(first.out());
+    assertThat(runOperator("remove-gateway", "gateway-2").exitCode()).isEqualTo(1);
+    assertThat(runOperator("remove-watchtower", "gateway-1").exitCode()).isEqualTo(1);
+  }
+
+  private CommandResult runOperator(String command, String argument) {
+    return CommandResult.runCommand(
+        "operator", command, argument, "--deployment=" + deployment.path());
+  }
+
   private CommandResult grantSupport() {
     return CommandResult.runCommand(
         "operator",

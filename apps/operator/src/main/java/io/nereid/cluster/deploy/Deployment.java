@@ -246,6 +246,12 @@ public record Deployment(Path path) {
     publishChange(readNetwork().withTopology(next));
   }
 
+  /** Returns true if an earlier topology had {@code node}, and the current one does not. */
+  public boolean isRemoved(NodeId node) {
+    return !readNetwork().topology().listPeerNames().contains(node)
+        && readRetiredNodes().stream().anyMatch(retired -> retired.name().equals(node));
+  }
+
   /**
    * Gives {@code watchtower} a key of a later generation than that of {@code predecessor}, whose
    * slots it can then take. Returns false if it already has one.
