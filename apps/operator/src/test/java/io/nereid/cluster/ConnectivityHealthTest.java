@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions in which every node answers the probe and stays current, on a simulated network. */
 class ConnectivityHealthTest {
@@ -151,6 +152,34 @@ class ConnectivityHealthTest {
     assertThat(listChecks()).containsExactly(leader.getNodeId() + " disconnected");
     assertThat(Duration.ofNanos(leader.getLoop().nanoTime() - startNanos))
         .isLessThan(Duration.ofSeconds(12));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-status-misses-watchtower-routes.md",
+      withExceptions = AssertionError.class)
+  void gatewayThatMissesTheWatchtowersFailsStatus() {
+    simulation.getNetwork().partition(List.of(gateway), watchtowers);
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(listChecks()).contains("gateway-0 disconnected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bug-status-misses-watchtower-routes.md",
+      withExceptions = AssertionError.class)
+  void watchtowersThatMissEachOtherFailStatus() {
+    watchtowers.forEach(
+        watchtower ->
+            simulation
+                .getNetwork()
+                .partition(
+                    List.of(watchtower),
+                    watchtowers.stream().filter(other -> !other.equals(watchtower)).toList()));
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(listChecks()).isNotEmpty();
   }
 
   private List<String> listGatewayFailures() {
