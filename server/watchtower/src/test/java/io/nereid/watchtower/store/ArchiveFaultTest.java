@@ -1,5 +1,6 @@
 package io.nereid.watchtower.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -25,6 +26,7 @@ import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
 import io.nereid.watchtower.archive.ObjectStore;
 import io.nereid.watchtower.store.StoreFixture.Leader;
+import io.nereid.watchtower.store.log.LogNote;
 import io.nereid.watchtower.store.log.TieredDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -609,17 +611,25 @@ class ArchiveFaultTest {
                 backup.put(path, content);
               }
             });
+    Address channel = ScriptedZone.getChannel(0, 0);
+    StateRecord state =
+        fixture.read(0, 0, history -> history.readEvidence(channel).state()).orElseThrow();
+    String note = new String(new LogNote.LatestState(state).encode(), ISO_8859_1);
     host.crash();
     drive.wipe();
     backup.forEach(drive::writeFile);
     drive.writeFile("/archive/mounted", Bytes.EMPTY);
     host.start();
+    // No scrubber has run yet, so only the backup can have supplied the note.
+    assertThat(
+            drive.copyImage().files().values().stream()
+                .anyMatch(content -> new String(content.array(), ISO_8859_1).contains(note)))
+        .isEqualTo(hasSecondPass);
     simulation.runFor(Duration.ofSeconds(15));
 
     isUnreadable = _ -> true;
     host.restart();
 
-    Address channel = ScriptedZone.getChannel(0, 0);
     assertThat(fixture.read(0, 0, history -> history.readEvidence(channel))).isPresent();
   }
 
