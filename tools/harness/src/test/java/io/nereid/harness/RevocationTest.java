@@ -194,6 +194,37 @@ class RevocationTest extends ZoneFixture {
     assertThat(readCredits(third, otherKey, "current")).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"current", "stale"})
+  void holdsAtAWatchtowerThatLostTheLedgerBeforeTheSeal(String consistency) {
+    Host third = watchtowers.getLast();
+    network.partition(List.of(third), List.of(simulation.getHost(NodeId.LEDGER)));
+    sealZone();
+    network.isolate(third);
+    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(200);
+    network.heal();
+    network.partition(List.of(third), List.of(simulation.getHost(NodeId.LEDGER)));
+    if (consistency.equals("current")) {
+      blockRevocationCopies();
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(readCredits(third, revokedKey, consistency)).isEqualTo(401);
+    assertThat(readCredits(third, otherKey, consistency)).isEqualTo(200);
+  }
+
+  @Test
+  void delegateReadsDuringALongLedgerOutage() {
+    simulation.getHost(NodeId.LEDGER).crash();
+    simulation.runFor(Duration.ofMinutes(2));
+    HttpRequest ownerRead = merchant.createRead("/credits", Map.of(), merchant.key, null);
+
+    for (Host watchtower : watchtowers) {
+      assertThat(cluster.fetch(watchtower.getNodeId(), ownerRead).status()).isEqualTo(200);
+      assertThat(readCredits(watchtower, otherKey, "current")).isEqualTo(200);
+    }
+  }
+
   @Test
   void holdsAfterASealOnceEveryWatchtowerHasANewDisk() {
     sealZone();

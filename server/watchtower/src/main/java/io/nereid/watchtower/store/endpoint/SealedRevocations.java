@@ -132,7 +132,7 @@ public final class SealedRevocations {
    */
   public void queryPeer(Revocation.Terms terms, Consumer<@Nullable Boolean> callback) {
     List<NodeId> peers = listCurrentPeers();
-    if (!isSealed() || peers.isEmpty()) {
+    if (isSealExcluded() || peers.isEmpty()) {
       callback.accept(false);
       return;
     }
@@ -243,11 +243,12 @@ public final class SealedRevocations {
   }
 
   private void copyPage(NodeId peer, ListRevocations query) {
-    if (!isSealed() && store.getTracker().getStatus().ledgerFresh()) {
+    boolean isKnownUnsealed = !isSealed() && store.getTracker().getStatus().ledgerFresh();
+    if (isKnownUnsealed) {
       // No revocation precedes the seal.
       copiedPeers.add(peer);
     }
-    if (!isSealed() || !listCurrentPeers().contains(peer)) {
+    if (isKnownUnsealed || !listCurrentPeers().contains(peer)) {
       scheduleCopy(peer, query);
       return;
     }
@@ -297,6 +298,11 @@ public final class SealedRevocations {
 
   private boolean isSealed() {
     return store.getTracker().getStatus().sealed();
+  }
+
+  /** A watchtower without the ledger does not learn of a seal. */
+  private boolean isSealExcluded() {
+    return !isSealed() && Objects.equals(store.getTracker().findLastBooksHeight(), 0L);
   }
 
   private List<NodeId> listCurrentPeers() {
