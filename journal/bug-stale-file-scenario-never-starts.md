@@ -23,3 +23,6 @@ No page took more than 0.9 s. The first run's logs were not kept, so it is only 
 **Tests.** The scenario itself, and `WaitsTest`. `FileFaultTest` pins the names of the kinds, and makes each of them partly old on the simulator.
 
 **Cost.** The scenario no longer fails on slow reads.
+
+**Runs since.** A copy that starts at the third fault (`--zones 4 --servers 3 --gateways 1 --rate 300 --seed 839201`) passed `SWAPPED` on the running and the stopped node, and `FOREIGN` on the running one: 60 faults
+and three rebuilds. It was stopped for lack of time. The other nine passes have not run on real processes since the archive stores packs. At `--rate 100` the totals file did not appear within the first wait's 120 s.
