@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.BlockHeader;
@@ -89,6 +90,32 @@ class LedgerOutageTest extends ZoneFixture {
     simulation.runFor(Duration.ofSeconds(4));
     assertThat(submitUnverified(carol, 10)).isInstanceOf(Outcome.Final.class);
     assertThat(carol.readBalance()).isEqualTo(10);
+  }
+
+  @Test
+  void keysOfTheBlocksThatALeaderConsumedSurviveRestarts() {
+    pay(alice, carol, 1);
+    recipientReplicas.forEach(Host::crash);
+    ledger.runForBlocks(3);
+    recipientReplicas.forEach(Host::start);
+    // As with a long block interval, every head arrives before the election.
+    simulation.runFor(Duration.ofMillis(50));
+    network.dropMessages(
+        sent ->
+            sent.destination().isReplicaOf(1)
+                && sent.decode(LedgerTopics.RESPONSES)
+                    .filter(
+                        it ->
+                            it instanceof LedgerTopics.NewHead
+                                || it instanceof LedgerTopics.FreshHead)
+                    .isPresent());
+    simulation.runFor(Duration.ofSeconds(4));
+    ledgerHost.crash();
+    network.heal();
+    recipientReplicas.forEach(Host::restart);
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertThat(submitUnverified(carol, 10)).isInstanceOf(Outcome.Final.class);
   }
 
   @Test

@@ -177,6 +177,8 @@ final class LedgerFollower {
 
   private void onBlocks(List<LedgerBlock> blocks) {
     fetching = false;
+    // The log is about to hold this height, so a later leader needs keys that are as recent.
+    context.registryStore().onLedgerHead(blocks.getLast().head(), true);
     long fromHeight = fetchedHeight + 1;
     List<LedgerEvent> events = new ArrayList<>();
     for (LedgerBlock block : blocks) {
