@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class PayoutLayout {
   /** An amount and the next cell, if a comma in one number may have separated them. */
   private static final String SPLIT_AMOUNT =
-      "[^\\d.]*(\\d{1,3},\\d{3}(\\.\\d+)?|[\\d. ]*\\d,\\d{1,%d})\\h?(?<suffix>\\D*)";
+      "[^\\d.]*(\\d{1,3},\\d{3}(\\.\\d+)?|[\\d. ]*\\d,\\d{1,%d})(?<suffix>\\D*)";
 
   /** What may follow an amount, besides a unit that {@link PayoutUnits} knows. */
   private static final Pattern AMOUNT_SUFFIX =
       Pattern.compile(
-          "|[A-Z]{3}|[\u5186\u5143\uc6d0]|(?iu:kr|z\u0142|k\u010d|ft|fr|rs|lei|\u0440\u0443\u0431)\\.?");
+          "|[A-Z]{3}|[\u5186\u5143\uc6d0]|(?iu:kr|z\u0142|k\u010d|ft|fr|rs|lei|\u0440\u0443\u0431)");
 
   private static final String SPLIT_THOUSANDS = ".*,\\d{3}\\.\\d{2,%d}\\D*";
 
@@ -134,7 +134,8 @@ final class PayoutLayout {
   }
 
   private static boolean isAmountSuffix(String text) {
-    return AMOUNT_SUFFIX.matcher(text).matches() || PayoutUnits.isUnit(text);
+    String unit = text.replaceAll("^[\\h.\\p{Pd}]+|[\\h.\\p{Pd}]+$", "");
+    return AMOUNT_SUFFIX.matcher(unit).matches() || PayoutUnits.isUnit(unit);
   }
 
   /** Returns whether the row would be a payout too, if its amount included the next cell. */

@@ -120,7 +120,8 @@ class PayoutFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"\u5186", " yen", " jpy", " Japanese yen", " kr."})
+  @ValueSource(
+      strings = {"\u5186", " yen", " jpy", " Japanese yen", " kr.", ".-", "  JPY", " JPY."})
   void rejectsSplitAmountWithAUnit(String unit) {
     currency = new Genesis.Currency("JPY", 0);
     assertThatThrownBy(() -> readPayments("recipient,amount,note\n@1,1,234" + unit, "bonus"))
