@@ -17,6 +17,10 @@ with no violation. Each series compares dceecdca with the fixes up to that commi
 | | 120b64a9, with the lattice digest | 39, 35, 72 | 80, 66, 630 | 494, 500, 411 |
 | 3 | dceecdca | 38, 32, 34 | 78, 59, 61 | 488, 483, 482 |
 | | b77af18a | 38, 34, 34 | 73, 69, 66 | 507, 509, 502 |
+| 4 | dceecdca | 52, 35, 32 | 107, 66, 59 | 495, 487, 485 |
+| | 5b4589f2, the final code | 35, 34, 39 | 71, 67, 78 | 511, 511, 514 |
+
+In series 4, the medians are 511 against 487 µs, or 5% more, and a p99 of 71 against 66 ms. The host delayed dceecdca's first run by 180 s of CPU time, and the final code's last by 26 s.
 
 Each row of series 1 and 2 has a slow run, whose cause is not known. Slow runs form larger batches and use less CPU, so only the fast ones compare. In those, the lattice digest and the other fixes of series 2
 cost about 20 to 26 µs a payment, or 5%, against dceecdca's one fast run of that series. The zone servers' peak memory was 1,363 to 1,480 MiB, against 1,066 to 1,297.

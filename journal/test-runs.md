@@ -72,3 +72,7 @@ One run each on commit e3a79c92, on 32 cores, with the scenario's timing checks.
 | Busy | 839201 | `stale-file` [failed](bug-stale-file-scenario-never-starts.md) |
 
 Of 68,230 simulation seeds on that commit, 23 failed. Each passed after the fixes that they led to.
+
+On commit ffb785f8, 83 of the 93 scripts that first showed the bugs of dceecdca reported the right behaviour. Nine more did so as adapted copies on db813384, since a fix had changed their set-up or their right answer.
+The last is [a first-release wallet's history](bug-first-release-wallet-misreads-exit.md). A model-run tester's own client and checker found no violation in six fault schedules on ad7f2d16, nor in one
+schedule and a rolling upgrade from dceecdca on adbd1ba8 with the later fixes to connections.
