@@ -13,6 +13,7 @@ info:
     A read at any node reflects every final transfer, or fails. Two response headers mark the exceptions:
     `nereid-consistency: stale` answers `consistency=stale` at a watchtower, and `nereid-finality: unknown` says that
     a debit shown as `pending` may be final. reads.md has the rules, and those of the lookups.
+    The response to a new transfer has `Server-Timing`, whose stages are in monitoring.md.
 
     Every error has a stable `code`. If `outcome_known` is false, a copy of the request may have taken effect or
     still may: send the same request again, after `retry_after_millis`.

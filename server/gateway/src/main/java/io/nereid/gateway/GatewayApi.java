@@ -5,6 +5,7 @@ import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.TunnelTopics;
 import io.nereid.protocol.api.ApiError;
@@ -159,6 +160,11 @@ final class GatewayApi {
               if (!(outcome instanceof Outcome.Failed(ApiError error))) {
                 if (outcome instanceof Outcome.Pending) {
                   reply.addLabel(Reply.Label.FINALITY_UNKNOWN);
+                }
+                String trace =
+                    TunnelTopics.Field.toMap(part.headers()).get(PaymentTrace.HEADER_NAME);
+                if (trace != null) {
+                  reply.headers().put(PaymentTrace.HEADER_NAME, trace);
                 }
                 Decoder encoded = new Decoder(Codec.of(Outcome.class).encode(outcome));
                 exchange.respond(

@@ -64,6 +64,30 @@ class PaymentTest {
   }
 
   @Test
+  void reportsStagesThatAddUpToTheTimeInTheZone() {
+    NodeId leader = cluster.waitForLeader(0);
+    for (Account recipient : List.of(bob, carol)) {
+      Submission payment = alice.sign(recipient, 1);
+      Duration start = simulation.getElapsedTime();
+      HttpResponse response = cluster.await(alice.send(leader, payment));
+      double elapsedMillis = simulation.getElapsedTime().minus(start).toNanos() / 1e6;
+      alice.submit(payment);
+
+      Map<String, Double> stages = new LinkedHashMap<>();
+      for (String stage : response.headers().get("server-timing").split(",", -1)) {
+        String[] fields = stage.split(";dur=", 2);
+        stages.put(fields[0], Double.valueOf(fields[1]));
+      }
+      assertThat(stages.keySet()).containsExactly("queue", "verify", "commit", "release", "peer");
+      assertThat(stages.get("commit")).isPositive();
+      assertThat(stages.get("release")).isPositive();
+      assertThat(stages.get("peer") > 0).isEqualTo(recipient.equals(carol));
+      assertThat(stages.values().stream().mapToDouble(Double::doubleValue).sum())
+          .isBetween(elapsedMillis / 2, elapsedMillis);
+    }
+  }
+
+  @Test
   void signsOneOfTwoTransfersOnOneState() {
     for (int round = 1; round <= 10; round++) {
       List<Submission> rivals = List.of(alice.sign(bob, 1), alice.sign(carol, 1));

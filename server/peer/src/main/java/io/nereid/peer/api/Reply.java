@@ -33,6 +33,9 @@ public interface Reply<T> {
   /** Qualifies the value that follows. A batch has its label in advance. */
   default void addLabel(Label label) {}
 
+  /** Gives the stages of the submission whose outcome follows. */
+  default void setTrace(PaymentTrace trace) {}
+
   void succeed(T value);
 
   void fail(ApiError error);

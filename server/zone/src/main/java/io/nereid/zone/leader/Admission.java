@@ -163,8 +163,11 @@ final class Admission {
   }
 
   void takeRequests(Round round, int maxCount) {
+    long nowNanos = loop.nanoTime();
     for (int i = 0; i < maxCount && !queue.isEmpty(); i++) {
-      round.addRequest(queue.remove());
+      Request request = queue.remove();
+      request.takenNanos = nowNanos;
+      round.addRequest(request);
       overload.onTaken();
     }
   }

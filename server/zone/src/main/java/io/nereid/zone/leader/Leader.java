@@ -251,6 +251,7 @@ public final class Leader {
     for (Block block : result.blocks()) {
       lastBlock = releases.append(block);
     }
+    releases.runWhenReleased(() -> outcomes.onReleased(proposal.requests()));
     for (int i = 0; i < proposal.requests().size(); i++) {
       Request request = proposal.requests().get(i);
       admission.onApplied(

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class OpenReplies {
     @Override
     public void addLabel(Label label) {
       target.addLabel(label);
+    }
+
+    @Override
+    public void setTrace(PaymentTrace trace) {
+      target.setTrace(trace);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Transfer;
@@ -41,6 +42,7 @@ final class OutcomeSender implements Link.CreditListener {
   private final ZoneMetrics metrics;
   private final ReleaseQueue releases;
   private final RecentOutcomes recent;
+  private final SlowPaymentLog slowPayments;
   private final Consumer<Request> onSequenceTaken;
 
   /** By peer zone, the cross-zone debits that await their countersignature, in link order. */
@@ -61,6 +63,7 @@ final class OutcomeSender implements Link.CreditListener {
     this.metrics = context.metrics();
     this.releases = releases;
     this.recent = recent;
+    this.slowPayments = new SlowPaymentLog(loop);
     this.onSequenceTaken = onSequenceTaken;
     for (int peer = 0; peer < context.getZoneCount(); peer++) {
       waiters.add(new ArrayDeque<>());
@@ -80,6 +83,12 @@ final class OutcomeSender implements Link.CreditListener {
       case Decision.Skipped.UNKNOWN_PRIOR_STATE -> request.failUnknownPriorState();
       case Decision.Skipped.REFUSAL_TABLE_FULL -> request.fail(Admission.OVERLOADED);
     }
+  }
+
+  /** Ends the release stage of the traces of one batch. */
+  void onReleased(List<Request> requests) {
+    long nowNanos = loop.nanoTime();
+    requests.forEach(request -> request.releasedNanos = nowNanos);
   }
 
   /**
@@ -174,8 +183,12 @@ final class OutcomeSender implements Link.CreditListener {
   }
 
   private void send(Request request, Outcome outcome) {
+    long nowNanos = loop.nanoTime();
+    PaymentTrace trace = request.createTrace(nowNanos);
+    slowPayments.recordPayment(request.submission.transfer(), trace);
+    request.setTrace(trace);
     if (outcome instanceof Outcome.Final) {
-      metrics.recordFinal(loop.nanoTime() - request.arrivalNanos);
+      metrics.recordFinal(nowNanos - request.arrivalNanos);
     } else if (outcome instanceof Outcome.Refused refused) {
       metrics.refusedCountByReason.merge(refused.reason(), 1L, Long::sum);
     }

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
@@ -238,6 +239,11 @@ final class RecipientShares {
     @Override
     public void addLabel(Label label) {
       reply.addLabel(label);
+    }
+
+    @Override
+    public void setTrace(PaymentTrace trace) {
+      reply.setTrace(trace);
     }
 
     @Override

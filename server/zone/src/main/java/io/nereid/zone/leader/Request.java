@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
@@ -17,6 +18,13 @@ final class Request extends OpenReplies.Tracked<Outcome> {
   /** When its wait in {@link RecipientShares} ended. */
   long startNanos;
 
+  /** The ends of the stages of its {@link PaymentTrace}. */
+  long takenNanos;
+
+  long proposedNanos;
+  long committedNanos;
+  long releasedNanos;
+
   boolean isRecipientValid;
   boolean isProposed;
   int fundsWaitCount;
@@ -29,10 +37,27 @@ final class Request extends OpenReplies.Tracked<Outcome> {
     super(owner, target);
     this.submission = submission;
     this.arrivalNanos = arrivalNanos;
+    this.releasedNanos = arrivalNanos - 1;
   }
 
   Transfer terms() {
     return submission.terms();
+  }
+
+  /** Requires that a round has proposed this request. */
+  PaymentTrace createTrace(long nowNanos) {
+    // The recipient's zone can learn of the release from a watchtower before this leader does.
+    long releaseEndNanos = releasedNanos - committedNanos < 0 ? nowNanos : releasedNanos;
+    return new PaymentTrace(
+        toMicros(takenNanos - arrivalNanos),
+        toMicros(proposedNanos - takenNanos),
+        toMicros(committedNanos - proposedNanos),
+        toMicros(releaseEndNanos - committedNanos),
+        toMicros(nowNanos - releaseEndNanos));
+  }
+
+  private static int toMicros(long nanos) {
+    return Math.clamp(nanos / 1_000, 0, Integer.MAX_VALUE);
   }
 
   void failUnknownChannel(boolean isOutcomeKnown) {

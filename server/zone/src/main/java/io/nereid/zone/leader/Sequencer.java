@@ -92,7 +92,12 @@ final class Sequencer {
   /** Returns the proposal that the log is applying. */
   Proposal takeCommitted() {
     Proposal proposal = uncommitted.remove();
-    context.metrics().commitTime.accept(loop.nanoTime() - proposal.proposedNanos);
+    long nowNanos = loop.nanoTime();
+    context.metrics().commitTime.accept(nowNanos - proposal.proposedNanos);
+    for (Request request : proposal.requests) {
+      request.proposedNanos = proposal.proposedNanos;
+      request.committedNanos = nowNanos;
+    }
     return proposal;
   }
 
