@@ -108,9 +108,7 @@ sealed interface Message {
 
   /** Refuses a probe of {@code incarnation}, since a later one has had a session meanwhile. */
   @Variant(17)
-  record Superseded(long incarnation) implements Message {
-    static final int MIN_PEER_VERSION = 3;
-  }
+  record Superseded(long incarnation) implements Message {}
 
   /** The digest of the state after the entry at {@code index}. */
   record Sample(long index, Hash digest) {}

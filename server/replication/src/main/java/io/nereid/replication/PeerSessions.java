@@ -165,11 +165,9 @@ final class PeerSessions {
       session.validIncarnations.retainAll(Set.of(session.peerIncarnation));
     }
     switch (packet.message()) {
-      case Message.Probe probe when isSuperseded(session, probe, packet.token()) -> {
-        if (env.network().getPeerVersion(peer) >= Message.Superseded.MIN_PEER_VERSION) {
+      case Message.Probe probe when isSuperseded(session, probe, packet.token()) ->
           send(peer, new Message.Superseded(probe.incarnation()));
-        }
-      }
+
       case Message.Probe probe -> answerProbe(peer, session, probe);
       case Message.Superseded superseded -> {
         if (superseded.incarnation() == incarnation) {

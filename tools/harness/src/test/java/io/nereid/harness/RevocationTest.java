@@ -350,20 +350,6 @@ class RevocationTest extends ZoneFixture {
     assertThat(readCredits(watchtowers.getFirst(), otherKey, "current")).isEqualTo(200);
   }
 
-  @Test
-  void sealedZoneConfirmsNoRevocationWhileAWatchtowerOfTheEarlierReleaseRuns() {
-    Host outdated = watchtowers.getLast();
-    network.setPeerVersion(outdated.getNodeId(), 2);
-    sealZone();
-
-    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(503);
-    assertThat(readCredits(watchtowers.get(1), revokedKey, "stale")).isEqualTo(401);
-
-    outdated.crash();
-    simulation.runFor(Duration.ofSeconds(5));
-    assertThat(revokeAt(watchtowers.getFirst(), merchant.key)).isEqualTo(200);
-  }
-
   private void revokeNewKeys(int count) {
     for (int index = 0; index < count; index++) {
       SigningKey delegate = SigningKey.generate(simulation.getRandom());

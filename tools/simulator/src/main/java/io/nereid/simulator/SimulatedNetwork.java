@@ -34,7 +34,6 @@ public final class SimulatedNetwork {
   private final Map<NodeId, Host> hostsByNodeId = new HashMap<>();
   private final Map<String, Host> hostsByUrl = new HashMap<>();
   private final Map<Long, Link> links = new HashMap<>();
-  private final Map<NodeId, Integer> peerVersions = new HashMap<>();
   private final BitSet isolatedHosts = new BitSet();
   private final List<Consumer<SentMessage>> messageObservers = new ArrayList<>();
   private final List<Consumer<SentResponse>> responseObservers = new ArrayList<>();
@@ -89,11 +88,6 @@ public final class SimulatedNetwork {
     dropFilter = null;
   }
 
-  /** Sets the protocol version that the other nodes use for {@code peer}. */
-  public void setPeerVersion(NodeId peer, int version) {
-    peerVersions.put(peer, version);
-  }
-
   /** Calls {@code observer} inside the sender's task for every node message. */
   public void addMessageObserver(Consumer<SentMessage> observer) {
     messageObservers.add(observer);
@@ -111,11 +105,6 @@ public final class SimulatedNetwork {
 
   MultiplexedNetwork createEndpoint(SimulatedProcess process, NodeId localNode) {
     return new MultiplexedNetwork(localNode) {
-      @Override
-      public int getPeerVersion(NodeId peer) {
-        return peerVersions.getOrDefault(peer, super.getPeerVersion(peer));
-      }
-
       @Override
       protected void transmit(Route route, byte[] payload) {
         if (process.isAlive()) {

@@ -6,9 +6,9 @@ import java.util.OptionalInt;
 public record VersionRange(int min, int max) {
   /**
    * A release that changes a message raises {@code max}, and keeps the previous release's version
-   * (docs/upgrading.md). Version 1 is the first release, whose greeting has no version.
+   * (docs/upgrading.md). Versions 1 to 3 need a coordinated stop.
    */
-  public static final VersionRange SUPPORTED = new VersionRange(2, 3);
+  public static final VersionRange SUPPORTED = new VersionRange(4, 4);
 
   /** Returns the highest version in both ranges. */
   public OptionalInt negotiate(VersionRange other) {

@@ -18,14 +18,11 @@ public final class SubscriptionTopics {
   public static final Topic<Update> UPDATES = Topic.ofGateways(122, Update.class);
   public static final Topic<Notice> NOTICES = Topic.ofGateways(123, Notice.class);
 
-  /** A leader sends every gateway a notice at least this often, and at the start of its term. */
-  public static final Duration NOTICE_PERIOD = Duration.ofSeconds(1);
-
   /**
-   * From this peer version, a gateway with subscriptions sends an update in each {@link
-   * #NOTICE_PERIOD}, and a leader ends the session of one that is silent.
+   * A leader sends every gateway a notice at least this often, and at the start of its term. A
+   * gateway with subscriptions sends an update as often, or the leader ends its session.
    */
-  public static final int HEARTBEAT_VERSION = 3;
+  public static final Duration NOTICE_PERIOD = Duration.ofSeconds(1);
 
   /**
    * One stream.

@@ -211,7 +211,7 @@ public final class LedgerClient {
   /** Passes to {@code callback} which receipts the channels need, or null without an answer. */
   public void lookUpReceiptHeights(
       List<Address> channels, Consumer<@Nullable ReceiptHeights> callback) {
-    lookUp(
+    sendOnce(
         requestId -> new LookUpReceiptHeights(requestId, channels),
         response -> callback.accept(response instanceof ReceiptHeights it ? it : null));
   }
@@ -222,26 +222,16 @@ public final class LedgerClient {
    */
   public void lookUpDeliveries(
       List<LinkTransfer> transfers, Consumer<@Nullable List<Boolean>> callback) {
-    lookUp(
+    sendOnce(
         requestId -> new LookUpDeliveries(requestId, transfers),
         response -> callback.accept(response instanceof Deliveries it ? it.delivered() : null));
   }
 
   /** Asks once to keep the fallback from paying the exits of {@code zone} at {@code indices}. */
   public void holdExits(int zone, int watchtowerZone, int checkedCount, BitSet indices) {
-    if (network.getPeerVersion(NodeId.LEDGER) >= LedgerTopics.LOOKUP_VERSION) {
-      sendRequest(
-          new LedgerTopics.HoldExits(
-              zone, watchtowerZone, checkedCount, new Bytes(indices.toByteArray())));
-    }
-  }
-
-  private void lookUp(LongFunction<Request> request, Consumer<@Nullable Response> callback) {
-    if (network.getPeerVersion(NodeId.LEDGER) >= LedgerTopics.LOOKUP_VERSION) {
-      sendOnce(request, callback);
-    } else {
-      loop.execute(() -> callback.accept(null));
-    }
+    sendRequest(
+        new LedgerTopics.HoldExits(
+            zone, watchtowerZone, checkedCount, new Bytes(indices.toByteArray())));
   }
 
   /** Runs {@code callback} exactly once: with the response, or with null after a timeout. */

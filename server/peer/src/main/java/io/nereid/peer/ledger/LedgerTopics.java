@@ -27,9 +27,6 @@ public final class LedgerTopics {
   /** How often a follower renews its subscription. */
   public static final Duration RENEWAL_PERIOD = Duration.ofMillis(500);
 
-  /** The peer version from which the ledger takes the two lookups and {@link HoldExits}. */
-  public static final int LOOKUP_VERSION = 3;
-
   public static final int MAX_LOOKUP_ITEMS = 1_024;
 
   /** A message to the ledger. */

@@ -21,9 +21,6 @@ public final class QueryTopics {
   public static final Topic<Request> REQUESTS = Topic.of(33, Request.class);
   public static final Topic<Response> RESPONSES = Topic.of(34, Response.class);
 
-  /** The peer version from which a watchtower repeats a search for another one of the zone. */
-  static final int PEER_SEARCH_VERSION = 3;
-
   public static final Codec<StatePage> STATE_PAGE = Codec.of(StatePage.class);
   public static final Codec<CreditPage> CREDIT_PAGE = Codec.of(CreditPage.class);
   public static final Codec<List<DebitSegment>> DEBIT_SEGMENTS =

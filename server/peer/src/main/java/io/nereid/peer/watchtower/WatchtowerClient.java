@@ -130,10 +130,7 @@ public final class WatchtowerClient {
         callback);
   }
 
-  /**
-   * Repeats at another watchtower the search whose answer at this one is {@code page}. That is the
-   * result if the others are of an earlier release.
-   */
+  /** Repeats at another watchtower the search whose answer at this one is {@code page}. */
   public void repeatSearch(
       PageQuery query, StatePage page, Consumer<@Nullable StatePage> callback) {
     int zone = query.channel().zone();
@@ -141,12 +138,7 @@ public final class WatchtowerClient {
     List<NodeId> peers =
         topology.getWatchtowers(zone).stream()
             .filter(peer -> !peer.equals(network.getLocalNode()))
-            .filter(peer -> network.getPeerVersion(peer) >= QueryTopics.PEER_SEARCH_VERSION)
             .toList();
-    if (peers.isEmpty()) {
-      environment.loop().execute(() -> callback.accept(page));
-      return;
-    }
     dispatcher.send(
         peers,
         zone,

@@ -126,12 +126,7 @@ final class RevocationRoute implements Router.Handler {
     revocations.replicateRevocation(
         revocation,
         isReplicated -> {
-          if (isReplicated && revocations.hasOutdatedPeer()) {
-            reply.fail(
-                ArchiveHistory.createUnavailableError(
-                    "a watchtower of the zone runs an earlier release, which ignores the revocation;"
-                        + " repeat it after the upgrade"));
-          } else if (isReplicated) {
+          if (isReplicated) {
             reply.succeed(revocation);
           } else {
             reply.fail(

@@ -8,11 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages with which watchtowers exchange the parts of a cut. */
 final class AuditTopics {
   static final Topic<Request> REQUESTS = Topic.of(45, Request.class);
-  static final Topic<Response> RESPONSES = Topic.of(46, Response.class);
-  static final Topic<AttestedResponse> ATTESTED_RESPONSES = Topic.of(47, AttestedResponse.class);
-
-  /** The first version of the peer protocol with {@link #ATTESTED_RESPONSES}. */
-  static final int ATTESTED_VERSION = 3;
+  static final Topic<AttestedResponse> RESPONSES = Topic.of(47, AttestedResponse.class);
 
   /** Asks for one {@link Response} about each of {@code zones}. */
   record Request(long requestId, long epoch, List<Integer> zones) {}

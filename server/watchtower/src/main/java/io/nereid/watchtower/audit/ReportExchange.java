@@ -46,11 +46,7 @@ final class ReportExchange {
                 answerRequest(request, it -> sendResponse(sender, it));
               }
             });
-    env.network()
-        .subscribe(
-            AuditTopics.RESPONSES,
-            (sender, response) -> receiveResponse(sender, new AttestedResponse(response, null)));
-    env.network().subscribe(AuditTopics.ATTESTED_RESPONSES, this::receiveResponse);
+    env.network().subscribe(AuditTopics.RESPONSES, this::receiveResponse);
   }
 
   /** Asks every watchtower of {@code zones} once, and passes on responses until cancelled. */
@@ -102,11 +98,7 @@ final class ReportExchange {
   }
 
   private void sendResponse(NodeId peer, AttestedResponse attested) {
-    if (env.network().getPeerVersion(peer) >= AuditTopics.ATTESTED_VERSION) {
-      env.network().send(peer, AuditTopics.ATTESTED_RESPONSES, attested);
-    } else {
-      env.network().send(peer, AuditTopics.RESPONSES, attested.response());
-    }
+    env.network().send(peer, AuditTopics.RESPONSES, attested);
   }
 
   private void receiveResponse(NodeId sender, AttestedResponse attested) {

@@ -263,7 +263,6 @@ public final class WatchtowerStore {
               zone -> {
                 zone.store.receiveReport(sender, report);
                 zone.repair.receiveReport(sender, report);
-                zone.reader.getRevocations().receiveHeartbeat(sender);
               });
     }
   }

@@ -96,8 +96,6 @@ final class GatewaySessions {
       return;
     }
     session.updateTick = tickCount;
-    session.sendsHeartbeats =
-        network.getPeerVersion(gateway) >= SubscriptionTopics.HEARTBEAT_VERSION;
     if (update.index() == 0 && session.id != update.session()) {
       session.restart(update.session());
     }
@@ -117,9 +115,7 @@ final class GatewaySessions {
   /** It confirms also without streams, since a gateway routes history reads by that. */
   private void onTick() {
     for (Session session : sessions.values()) {
-      if (session.sendsHeartbeats
-          && !session.subscribers.isEmpty()
-          && tickCount - session.updateTick >= MAX_SILENT_TICKS) {
+      if (!session.subscribers.isEmpty() && tickCount - session.updateTick >= MAX_SILENT_TICKS) {
         session.restart(0);
       }
       session.sendNotice();
@@ -185,7 +181,6 @@ final class GatewaySessions {
     long updateCount;
     long noticeCount;
     long updateTick;
-    boolean sendsHeartbeats;
 
     Session(NodeId gateway, long id) {
       this.gateway = gateway;

@@ -28,7 +28,6 @@ public final class RegistryStore {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryStore.class);
   private static final Topic<Message> TOPIC = Topic.of(52, Message.class);
   private static final Codec<StoredHead> CODEC = Codec.of(StoredHead.class).withVersion(1);
-  private static final int MIN_PEER_VERSION = 3;
   private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
   /** Between the replicas of one group. */
@@ -150,9 +149,7 @@ public final class RegistryStore {
   }
 
   private void sendToPeers(Message message) {
-    peers.stream()
-        .filter(peer -> env.network().getPeerVersion(peer) >= MIN_PEER_VERSION)
-        .forEach(peer -> env.network().send(peer, TOPIC, message));
+    peers.forEach(peer -> env.network().send(peer, TOPIC, message));
   }
 
   private void onMessage(NodeId sender, Message message) {

@@ -19,10 +19,8 @@ import io.nereid.watchtower.store.read.BlockReader;
 import io.nereid.watchtower.store.read.HistoryReader;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -36,13 +34,9 @@ import org.jspecify.annotations.Nullable;
  * restores them after the loss of a disk. Owned by the event loop.
  */
 public final class SealedRevocations {
-  /** The peer version from which a watchtower stores them. */
-  private static final int MIN_PEER_VERSION = 3;
-
   private static final Duration COPY_PERIOD = Duration.ofSeconds(1);
   private static final Duration INITIAL_COPY_PERIOD = Duration.ofMillis(100);
   private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofMillis(500);
   private static final int PAGE_SIZE = 64;
 
@@ -57,9 +51,6 @@ public final class SealedRevocations {
 
   /** Tells peers that their positions are void, since a restart may follow a restore. */
   private final long processId;
-
-  /** When each peer below {@link #MIN_PEER_VERSION} last sent a heartbeat. */
-  private final Map<NodeId, Long> outdatedPeerNanos = new HashMap<>();
 
   /** The peers whose revocations from before this process started are all stored here. */
   private final Set<NodeId> copiedPeers = new HashSet<>();
@@ -84,8 +75,8 @@ public final class SealedRevocations {
     storeRevocation(
         revocation,
         isStored -> {
-          List<NodeId> peers = listCurrentPeers();
-          if (!isStored || peers.isEmpty()) {
+          List<NodeId> peers = context.listPeers(zone);
+          if (!isStored) {
             callback.accept(false);
             return;
           }
@@ -98,27 +89,13 @@ public final class SealedRevocations {
         });
   }
 
-  public void receiveHeartbeat(NodeId peer) {
-    if (context.getNetwork().getPeerVersion(peer) < MIN_PEER_VERSION) {
-      outdatedPeerNanos.put(peer, loop.nanoTime());
-    } else {
-      outdatedPeerNanos.remove(peer);
-    }
-  }
-
-  /** Returns whether a running peer ignores these revocations, and so serves their delegates. */
-  public boolean hasOutdatedPeer() {
-    return outdatedPeerNanos.values().stream()
-        .anyMatch(nanos -> loop.nanoTime() - nanos < HEARTBEAT_TIMEOUT.toNanos());
-  }
-
   /**
    * Returns null unless this process may still lack revocations that its peers have, so that no
    * drain or replacement removes their last copy. A silent peer does not count if the other
    * answers.
    */
   public @Nullable String describeIncompleteCopy() {
-    List<NodeId> peers = listCurrentPeers();
+    List<NodeId> peers = context.listPeers(zone);
     boolean isIncomplete =
         peers.stream().anyMatch(peer -> copiedPeers.isEmpty() || partlyCopiedPeers.contains(peer));
     return isSealed() && isIncomplete && !isIndexIncomplete()
@@ -131,8 +108,8 @@ public final class SealedRevocations {
    * answer. It asks both, since one of a revocation's two holders may have a new disk.
    */
   public void queryPeer(Revocation.Terms terms, Consumer<@Nullable Boolean> callback) {
-    List<NodeId> peers = listCurrentPeers();
-    if (isSealExcluded() || peers.isEmpty()) {
+    List<NodeId> peers = context.listPeers(zone);
+    if (isSealExcluded()) {
       callback.accept(false);
       return;
     }
@@ -248,7 +225,7 @@ public final class SealedRevocations {
       // No revocation precedes the seal.
       copiedPeers.add(peer);
     }
-    if (isKnownUnsealed || !listCurrentPeers().contains(peer)) {
+    if (isKnownUnsealed) {
       scheduleCopy(peer, query);
       return;
     }
@@ -303,12 +280,6 @@ public final class SealedRevocations {
   /** A watchtower without the ledger does not learn of a seal. */
   private boolean isSealExcluded() {
     return !isSealed() && Objects.equals(store.getTracker().findLastBooksHeight(), 0L);
-  }
-
-  private List<NodeId> listCurrentPeers() {
-    return context.listPeers(zone).stream()
-        .filter(peer -> context.getNetwork().getPeerVersion(peer) >= MIN_PEER_VERSION)
-        .toList();
   }
 
   private <T> void read(Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
