@@ -7,9 +7,9 @@ import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.api.WatchtowerServices;
-import io.nereid.watchtower.store.StoreOptions;
-import io.nereid.watchtower.store.WatchtowerStore;
-import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.history.WatchtowerStore;
+import io.nereid.watchtower.history.log.StoreOptions;
+import io.nereid.watchtower.history.read.ZoneArchive;
 import java.util.List;
 import java.util.function.Supplier;
 

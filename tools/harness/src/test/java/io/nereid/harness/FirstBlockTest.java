@@ -15,7 +15,7 @@ import io.nereid.protocol.ledger.DepositOrder;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
-import io.nereid.watchtower.store.quorum.PeerTopics;
+import io.nereid.watchtower.acceptor.PeerTopics;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

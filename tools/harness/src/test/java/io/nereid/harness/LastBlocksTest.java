@@ -9,7 +9,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
-import io.nereid.watchtower.store.quorum.PeerTopics;
+import io.nereid.watchtower.acceptor.PeerTopics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -15,7 +15,7 @@ import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.SimulatedMetrics;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;

@@ -12,7 +12,7 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import java.util.ArrayList;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
 import java.util.ArrayList;

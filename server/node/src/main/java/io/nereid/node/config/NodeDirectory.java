@@ -13,7 +13,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.nereid.watchtower.archive.S3ObjectStore;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.nereid.node.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link StoreOptions} that a watchtower's {@code node.json} replaces. */

@@ -9,7 +9,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
-import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.history.read.ZoneArchive;
 import java.util.List;
 
 /**

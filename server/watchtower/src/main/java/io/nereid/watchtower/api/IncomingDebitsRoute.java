@@ -8,7 +8,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Router;
-import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.history.read.ZoneHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -10,9 +10,9 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.watchtower.acceptor.ArchiveStatus;
 import io.nereid.watchtower.duty.Duties;
-import io.nereid.watchtower.store.ArchiveStatus;
-import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.history.read.ZoneArchive;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -12,8 +12,8 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.audit.AuditService;
 import io.nereid.watchtower.audit.ReportSource;
 import io.nereid.watchtower.duty.Duties;
-import io.nereid.watchtower.store.WatchtowerStore;
-import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.history.WatchtowerStore;
+import io.nereid.watchtower.history.read.ZoneArchive;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -5,7 +5,7 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
-import io.nereid.watchtower.store.ZoneHead;
+import io.nereid.watchtower.block.ZoneHead;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

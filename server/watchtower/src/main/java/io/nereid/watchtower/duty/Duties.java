@@ -13,7 +13,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

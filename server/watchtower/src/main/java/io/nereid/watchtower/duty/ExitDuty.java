@@ -5,7 +5,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.ledger.Claim;
-import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.history.read.ZoneHistory;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;

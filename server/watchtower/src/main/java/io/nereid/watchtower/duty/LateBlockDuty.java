@@ -8,7 +8,7 @@ import io.nereid.protocol.evidence.CreditEvidence;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
-import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.history.read.ZoneHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

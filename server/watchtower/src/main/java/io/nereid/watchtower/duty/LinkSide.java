@@ -7,7 +7,7 @@ import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
-import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.history.read.ZoneHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

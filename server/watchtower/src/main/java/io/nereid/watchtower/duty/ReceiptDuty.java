@@ -9,7 +9,7 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.runtime.EventLoop;
-import io.nereid.watchtower.store.ZoneHistory;
+import io.nereid.watchtower.history.read.ZoneHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -14,7 +14,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.FileIdentity;
-import io.nereid.watchtower.store.ZoneArchive;
+import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.SplittableRandom;

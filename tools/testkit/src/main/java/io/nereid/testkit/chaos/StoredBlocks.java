@@ -8,7 +8,7 @@ import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.store.WatchtowerStore;
+import io.nereid.watchtower.history.WatchtowerStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

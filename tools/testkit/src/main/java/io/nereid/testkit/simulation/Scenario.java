@@ -6,7 +6,7 @@ import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.config.Topology;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SimulatedDrive;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.state.ExecutionRules;
 import java.time.Duration;

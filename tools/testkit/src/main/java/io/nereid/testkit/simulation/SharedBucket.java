@@ -4,7 +4,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;

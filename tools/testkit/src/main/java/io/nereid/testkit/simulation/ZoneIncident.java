@@ -13,7 +13,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SentMessage;
-import io.nereid.watchtower.store.quorum.PeerTopics;
+import io.nereid.watchtower.acceptor.PeerTopics;
 import io.nereid.zone.replica.ReplicaKey;
 import java.time.Duration;
 import java.util.ArrayList;

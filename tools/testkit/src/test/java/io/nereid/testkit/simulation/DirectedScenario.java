@@ -3,7 +3,7 @@ package io.nereid.testkit.simulation;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SimulatedDrive;
-import io.nereid.watchtower.store.StoreOptions;
+import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.ZoneOptions;
 import java.util.Collections;
 import java.util.List;

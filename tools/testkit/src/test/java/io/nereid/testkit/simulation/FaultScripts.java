@@ -18,7 +18,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
-import io.nereid.watchtower.store.quorum.PeerTopics;
+import io.nereid.watchtower.acceptor.PeerTopics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

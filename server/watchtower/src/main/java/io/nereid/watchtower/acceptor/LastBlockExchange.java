@@ -1,0 +1,120 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
+import io.nereid.watchtower.block.DecodedBlock;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets the ledger decide where a sealed zone's chain ends. A block whose release is unknown here
+ * may have been final, so it is copied to the ledger's disk and then claimed; it becomes actionable
+ * only once the ledger's books cover it. Such blocks of other watchtowers are fetched from there.
+ * Owned by the event loop. See journal/last-blocks.md.
+ */
+public final class LastBlockExchange {
+  private static final long CLAIM_RETRY_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final EventLoop loop;
+  private final LedgerClient ledger;
+  private final ZoneStore zoneStore;
+  private final StandingTracker tracker;
+  private final ZoneChain chain;
+
+  /** The ledger has synced the blocks from the released one up to this one. */
+  private BlockId uploadedId = BlockId.EMPTY_CHAIN;
+
+  private @Nullable Cancellable upload;
+  private @Nullable Cancellable download;
+  private long downloadHeight;
+  private long claimNanos;
+
+  public LastBlockExchange(EventLoop loop, LedgerClient ledger, ZoneStore zoneStore) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
+    this.chain = zoneStore.getChain();
+    this.claimNanos = loop.nanoTime() - CLAIM_RETRY_NANOS;
+  }
+
+  public void tick() {
+    ZoneFence fence = tracker.getFence();
+    if (fence == null || !fence.account().isSealed()) {
+      return;
+    }
+    long booksHeight = fence.account().booksHeight();
+    downloadBlocks(booksHeight);
+    if (!fence.disputes().isFrozen()
+        && chain.getSyncedHeight() > Math.max(booksHeight, chain.getReleasedHeight())) {
+      uploadBlocks();
+      claimUploadedBlocks(booksHeight);
+    } else if (upload != null) {
+      upload.cancel();
+      upload = null;
+    }
+  }
+
+  private void uploadBlocks() {
+    if (upload != null) {
+      return;
+    }
+    long fromHeight = chain.containsRecent(uploadedId) ? uploadedId.height() + 1 : 0;
+    List<ZoneBlock> blocks =
+        chain.listUnreleasedBatch(fromHeight, chain.getSyncedHeight()).stream()
+            .map(block -> new ZoneBlock(block.id(), block.payload()))
+            .toList();
+    if (!blocks.isEmpty()) {
+      upload =
+          ledger.storeZoneBlocks(
+              chain.getZone(),
+              blocks,
+              () -> {
+                upload = null;
+                uploadedId = blocks.getLast().id();
+                tick();
+              });
+    }
+  }
+
+  private void claimUploadedBlocks(long booksHeight) {
+    StoredBlock last = chain.findUnreleased(uploadedId);
+    if (last != null
+        && uploadedId.height() > booksHeight
+        && loop.nanoTime() - claimNanos >= CLAIM_RETRY_NANOS) {
+      claimNanos = loop.nanoTime();
+      ledger.submit(new Claim.LastBooks(last.block().getSignedHeader(), last.books()));
+    }
+  }
+
+  /** The ledger stays silent about a block that it lacks, which a peer then has to supply. */
+  private void downloadBlocks(long booksHeight) {
+    long fromHeight = zoneStore.getInbox().getFirstMissingHeight();
+    if (download != null && fromHeight != downloadHeight) {
+      download.cancel();
+      download = null;
+    }
+    if (download == null && fromHeight <= booksHeight && zoneStore.getInbox().hasRepairCapacity()) {
+      downloadHeight = fromHeight;
+      download = ledger.fetchZoneBlocks(chain.getZone(), fromHeight, this::receiveBlocks);
+    }
+  }
+
+  private void receiveBlocks(List<ZoneBlock> blocks) {
+    download = null;
+    for (ZoneBlock block : blocks) {
+      byte[] payload = block.payload().array();
+      SignedHeader signed = DecodedBlock.findZoneHeader(payload, chain.getZone());
+      if (signed != null) {
+        zoneStore.receiveBlock(signed, payload, BlockInbox.Source.PEER);
+      }
+    }
+  }
+}

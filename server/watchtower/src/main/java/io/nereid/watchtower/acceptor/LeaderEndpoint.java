@@ -1,0 +1,115 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
+import io.nereid.peer.watchtower.ReleaseTopics.Notice;
+import io.nereid.peer.watchtower.ReleaseTopics.Probe;
+import io.nereid.peer.watchtower.ReleaseTopics.RecoveryPoint;
+import io.nereid.peer.watchtower.ReleaseTopics.Released;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.history.read.StoreContext;
+import java.util.List;
+
+/** Takes blocks and notices from one zone's replicas, and acknowledges what is synced. */
+public final class LeaderEndpoint {
+  private final StoreContext context;
+  private final ZoneStore zoneStore;
+  private final ZoneRepair repair;
+  private final StandingTracker tracker;
+  private final ZoneChain chain;
+
+  /** By replica, the last block that it sent. A leader cannot check the hash of a later one. */
+  private final long[] sentHeights = new long[NodeId.REPLICAS_PER_ZONE];
+
+  private final long[] acknowledgedHeights = new long[NodeId.REPLICAS_PER_ZONE];
+
+  public LeaderEndpoint(StoreContext context, ZoneStore zoneStore, ZoneRepair repair) {
+    this.context = context;
+    this.repair = repair;
+    this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
+    this.chain = zoneStore.getChain();
+    zoneStore.addSyncListener(this::acknowledgeSync);
+  }
+
+  public void receiveBlock(NodeId replica, SignedHeader signed, byte[] payload) {
+    long height = signed.header().height();
+    sentHeights[replica.index()] = Math.max(sentHeights[replica.index()], height);
+    zoneStore.receiveBlock(signed, payload, BlockInbox.Source.LEADER);
+    BlockId stored = height <= chain.getSyncedHeight() ? chain.findId(height) : null;
+    if (stored != null) {
+      sendAcknowledgement(replica, stored, 0);
+    }
+  }
+
+  public void receiveNotice(NodeId replica, Notice notice) {
+    switch (notice) {
+      case Released(BlockId block) -> zoneStore.markReleased(block);
+      case Probe(long nonce, long appendedHeight, long releasedHeight) -> {
+        repair.receiveReleasedHeight(releasedHeight);
+        tracker.receiveLeaderHeights(releasedHeight, appendedHeight);
+        sentHeights[replica.index()] = appendedHeight;
+        acknowledge(replica, nonce);
+      }
+      case RecoveryPoint(int generation, long incarnation, long height) -> {
+        NodeId localNode = context.getNetwork().getLocalNode();
+        if (incarnation == context.incarnations().getIncarnation(localNode)) {
+          tracker.receiveRecoveryPoint(generation, height);
+        }
+      }
+    }
+  }
+
+  private void acknowledgeSync() {
+    for (int index = 0; index < sentHeights.length; index++) {
+      if (Math.min(sentHeights[index], chain.getSyncedHeight()) > acknowledgedHeights[index]) {
+        acknowledge(NodeId.ofReplica(chain.getZone(), index), 0);
+      }
+    }
+  }
+
+  private void acknowledge(NodeId replica, long nonce) {
+    long height = Math.min(sentHeights[replica.index()], chain.getSyncedHeight());
+    acknowledgedHeights[replica.index()] = height;
+    BlockId id = chain.findId(height);
+    if (id != null) {
+      sendAcknowledgement(replica, id, nonce);
+      return;
+    }
+    zoneStore
+        .getArchive()
+        .findHeader(
+            height,
+            signed ->
+                sendAcknowledgement(
+                    replica,
+                    signed == null ? BlockId.EMPTY_CHAIN : BlockId.of(signed.header()),
+                    nonce));
+  }
+
+  private void sendAcknowledgement(NodeId replica, BlockId synced, long nonce) {
+    List<Long> incarnations =
+        context.topology().getWatchtowers(chain.getZone()).stream()
+            .map(tracker::getSlotIncarnation)
+            .toList();
+    long missingHeight = zoneStore.getInbox().getFirstMissingHeight();
+    context
+        .getNetwork()
+        .send(
+            replica,
+            ReleaseTopics.ACKNOWLEDGEMENTS,
+            new Acknowledgement(
+                chain.getZone(),
+                tracker.getGeneration(),
+                context.incarnations().getLocalKeyGeneration(),
+                tracker.getStanding(),
+                tracker.needsRecoveryPoint(),
+                synced,
+                chain.getSyncedHeight(),
+                missingHeight <= sentHeights[replica.index()] ? missingHeight : 0,
+                incarnations,
+                nonce));
+  }
+}

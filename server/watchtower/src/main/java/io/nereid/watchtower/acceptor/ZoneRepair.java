@@ -1,0 +1,273 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.peer.watchtower.BlockTopics;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.acceptor.BlockInbox.Source;
+import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
+import io.nereid.watchtower.acceptor.PeerTopics.RepairRequest;
+import io.nereid.watchtower.acceptor.PeerTopics.RepairResponse;
+import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.history.repair.BlockFetcher;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the blocks that follow one zone's chain from peers, one batch at a time, and serves
+ * theirs. Released blocks that no peer offers come from the zone's replicas.
+ */
+public final class ZoneRepair {
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration BACKFILL_DELAY = Duration.ofMillis(500);
+  private static final Duration ALERT_DELAY = Duration.ofSeconds(10);
+
+  /** A block that a peer reported fewer ticks ago is probably still in flight from the leader. */
+  private static final int GRACE_TICKS = 2;
+
+  private final StoreContext context;
+  private final BlockFetcher fetcher;
+  private final ZoneStore zoneStore;
+  private final StandingTracker tracker;
+  private final ZoneChain chain;
+  private final BlockInbox inbox;
+  private final List<NodeId> peers;
+
+  /** By peer, the last block that it offers. */
+  private final long[] offeredHeights;
+
+  /** The highest offer at each of the last ticks, oldest first. */
+  private final Deque<Long> offerHistory = new ArrayDeque<>(List.of(0L));
+
+  private @Nullable RepairRequest request;
+  private long requestNanos;
+  private long timeoutNanos = REQUEST_TIMEOUT.toNanos();
+  private int peerIndex;
+  private long repairedCount;
+  private long leaderReleasedHeight;
+  private boolean backfilling;
+
+  /** When the chain last held, or a peer offered, every block that is known to be released. */
+  private long lastSuppliedNanos;
+
+  private long nextBackfillNanos;
+
+  public ZoneRepair(StoreContext context, BlockFetcher fetcher, ZoneStore zoneStore) {
+    this.context = context;
+    this.fetcher = fetcher;
+    this.lastSuppliedNanos = getNanos();
+    this.nextBackfillNanos = lastSuppliedNanos;
+    this.zoneStore = zoneStore;
+    this.tracker = zoneStore.getTracker();
+    this.chain = zoneStore.getChain();
+    this.inbox = zoneStore.getInbox();
+    this.peers = context.listPeers(chain.getZone());
+    this.offeredHeights = new long[peers.size()];
+    zoneStore.addSyncListener(this::requestMissingBlocks);
+  }
+
+  public long getRepairedCount() {
+    return repairedCount;
+  }
+
+  public boolean isPeer(NodeId node) {
+    return peers.contains(node);
+  }
+
+  public void receiveReport(NodeId peer, ChainReport report) {
+    boolean sameGeneration = report.generation() == tracker.getGeneration();
+    offeredHeights[peers.indexOf(peer)] =
+        Math.max(report.released().height(), sameGeneration ? report.synced().height() : 0);
+  }
+
+  public void receiveReleasedHeight(long height) {
+    leaderReleasedHeight = height;
+  }
+
+  /** Describes the released blocks that no node has supplied for a while, if there are any. */
+  public @Nullable String describeLostBlocks() {
+    ZoneFence fence = tracker.getFence();
+    // The fallback pays without them, and this node must stay usable for its other zones.
+    return getNanos() - lastSuppliedNanos < ALERT_DELAY.toNanos()
+            || (fence != null && fence.disputes().isInFallback())
+        ? null
+        : "zone %d has released block %d, but no watchtower or replica supplies block %d"
+            .formatted(chain.getZone(), getKnownReleasedHeight(), inbox.getFirstMissingHeight());
+  }
+
+  public void tick() {
+    offerHistory.add(Arrays.stream(offeredHeights).max().orElse(0));
+    if (offerHistory.size() > GRACE_TICKS + 1) {
+      offerHistory.removeFirst();
+    }
+    if (request != null && getNanos() - requestNanos > timeoutNanos) {
+      // The peer is tried again after its next heartbeat.
+      offeredHeights[peerIndex] = 0;
+      timeoutNanos = Math.min(2 * timeoutNanos, MAX_REQUEST_TIMEOUT.toNanos());
+      request = null;
+      selectNextPeer();
+    }
+    if (request == null && zoneStore.takeForkSuspicion()) {
+      selectNextPeer();
+      sendRequest(chain.getReleasedHeight() + 1, chain.getLastHeight());
+    }
+    requestMissingBlocks();
+    backfillFromReplicas();
+  }
+
+  /** A retired key's leader does not count, since the operator may be choosing the cut. */
+  private long getKnownReleasedHeight() {
+    ZoneFence fence = tracker.getFence();
+    return fence == null
+        ? 0
+        : Math.max(fence.account().booksHeight(), fence.isOpen() ? leaderReleasedHeight : 0);
+  }
+
+  private void backfillFromReplicas() {
+    long fromHeight = inbox.getFirstMissingHeight();
+    if (fromHeight > getKnownReleasedHeight() || fromHeight <= offerHistory.getLast()) {
+      lastSuppliedNanos = getNanos();
+      nextBackfillNanos = lastSuppliedNanos + BACKFILL_DELAY.toNanos();
+    } else if (!backfilling && getNanos() - nextBackfillNanos >= 0 && inbox.hasRepairCapacity()) {
+      backfilling = true;
+      fetcher.fetchBlocks(
+          chain.getZone(),
+          fromHeight,
+          Math.min(getKnownReleasedHeight(), inbox.getLastMissingHeight()),
+          this::receiveBackfill);
+    }
+  }
+
+  private void receiveBackfill(List<DecodedBlock> blocks) {
+    backfilling = false;
+    if (blocks.isEmpty()) {
+      nextBackfillNanos = getNanos() + BACKFILL_DELAY.toNanos();
+      return;
+    }
+    lastSuppliedNanos = getNanos();
+    repairedCount += blocks.size();
+    for (DecodedBlock block : blocks) {
+      if (block.id().height() <= getKnownReleasedHeight()) {
+        zoneStore.receiveBlock(
+            block.getSignedHeader(), block.payload().array(), Source.PEER_RELEASED);
+      }
+    }
+  }
+
+  private void requestMissingBlocks() {
+    long fromHeight = inbox.getFirstMissingHeight();
+    if (request == null && fromHeight <= offerHistory.getFirst() && inbox.hasRepairCapacity()) {
+      sendRequest(fromHeight, inbox.getLastMissingHeight());
+    }
+  }
+
+  private void sendRequest(long fromHeight, long toHeight) {
+    if (tracker.getFence() == null || fromHeight > toHeight) {
+      return;
+    }
+    for (int i = 0; i < peers.size(); i++) {
+      if (offeredHeights[peerIndex] >= fromHeight) {
+        request = new RepairRequest(chain.getZone(), tracker.getGeneration(), fromHeight, toHeight);
+        requestNanos = getNanos();
+        context.getNetwork().send(peers.get(peerIndex), PeerTopics.REPAIR_REQUESTS, request);
+        return;
+      }
+      selectNextPeer();
+    }
+  }
+
+  private void selectNextPeer() {
+    peerIndex = (peerIndex + 1) % peers.size();
+  }
+
+  public void receiveResponse(RepairResponse response) {
+    if (!response.request().equals(request)) {
+      return;
+    }
+    request = null;
+    timeoutNanos = Math.max(REQUEST_TIMEOUT.toNanos(), 4 * (getNanos() - requestNanos));
+    ZoneFence fence = tracker.getFence();
+    if (fence == null || fence.getGeneration() != response.request().generation()) {
+      return;
+    }
+
+    long priorMissingHeight = inbox.getFirstMissingHeight();
+    for (Bytes payload : response.blocks()) {
+      SignedHeader signed = DecodedBlock.findZoneHeader(payload.array(), chain.getZone());
+      if (signed == null) {
+        break;
+      }
+      Source source = response.released() ? Source.PEER_RELEASED : Source.PEER;
+      zoneStore.receiveBlock(signed, payload.array(), source);
+      repairedCount++;
+    }
+    if (inbox.getFirstMissingHeight() > priorMissingHeight) {
+      requestMissingBlocks();
+    } else {
+      selectNextPeer();
+    }
+  }
+
+  public void serveFetch(NodeId peer, BlockTopics.Request received) {
+    readReleased(
+        received.fromHeight(),
+        received.toHeight(),
+        blocks ->
+            context
+                .getNetwork()
+                .send(
+                    peer,
+                    BlockTopics.RESPONSES,
+                    new BlockTopics.Response(received.requestId(), blocks)));
+  }
+
+  private void readReleased(long fromHeight, long toHeight, Consumer<List<Bytes>> callback) {
+    context
+        .reads()
+        .<List<Bytes>>read(
+            chain.getZone(),
+            blocks -> blocks.readPayloads(fromHeight, toHeight),
+            blocks -> callback.accept(blocks == null ? List.of() : blocks));
+  }
+
+  public void serveRequest(NodeId peer, RepairRequest received) {
+    boolean released = received.fromHeight() <= chain.getReleasedHeight();
+    Consumer<List<Bytes>> responder =
+        blocks ->
+            context
+                .getNetwork()
+                .send(
+                    peer,
+                    PeerTopics.REPAIR_RESPONSES,
+                    new RepairResponse(received, released, blocks));
+    if (released) {
+      readReleased(received.fromHeight(), received.toHeight(), responder);
+    } else {
+      responder.accept(listUnreleased(received));
+    }
+  }
+
+  /** Offers unreleased blocks only from a chain that is known to agree with the requester's cut. */
+  private List<Bytes> listUnreleased(RepairRequest received) {
+    ZoneFence fence = tracker.getFence();
+    if (tracker.getChainGeneration() != received.generation()
+        || (fence != null && chain.getLastHeight() < fence.getCut().height())) {
+      return List.of();
+    }
+    return chain.listUnreleasedBatch(received.fromHeight(), received.toHeight()).stream()
+        .map(DecodedBlock::payload)
+        .toList();
+  }
+
+  private long getNanos() {
+    return context.environment().loop().nanoTime();
+  }
+}

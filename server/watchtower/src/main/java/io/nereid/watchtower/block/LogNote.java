@@ -1,0 +1,120 @@
+package io.nereid.watchtower.block;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.QueryTopics.StoredRevocation;
+import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Variant;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.watchtower.history.log.IndexKeys;
+import io.nereid.watchtower.index.IndexKey;
+import io.nereid.watchtower.index.RecordArray;
+import java.util.Map;
+
+/**
+ * A record of the block log that is not a block. A block is stored as it arrived, starting with its
+ * format version; the format versions of notes start at 129.
+ */
+public sealed interface LogNote {
+  int FORMAT_VERSION = 130;
+
+  /** The chain up to {@code block} is actionable. */
+  @Variant(1)
+  record Released(int zone, BlockId block) implements LogNote {}
+
+  /** The books after an actionable block, at which a replay can resume its chain. */
+  @Variant(2)
+  record BooksAt(int zone, long height, Books books) implements LogNote {}
+
+  /** A copy of an actionable block whose record is corrupt, or was deleted with its segment. */
+  @Variant(3)
+  record Replacement(int zone, long height, Bytes payload) implements LogNote {}
+
+  /** Follows each large block. The block is readable without it, but only as a whole. */
+  @Variant(4)
+  record Outline(BlockOutline outline) implements LogNote {}
+
+  /** A revocation in a sealed zone, which signs no block for it. It never leaves the log. */
+  @Variant(5)
+  record SealedRevocation(StoredRevocation stored) implements LogNote {}
+
+  /** The last element of a channel's chain, retained when its block left the log. */
+  sealed interface Evidence {
+    Inclusion getInclusion();
+  }
+
+  /** The {@link Evidence} of a state chain. */
+  @Variant(10)
+  record LatestState(StateRecord state) implements LogNote, Evidence {
+    @Override
+    public Inclusion getInclusion() {
+      return state.state().debit().inclusion();
+    }
+  }
+
+  /** The {@link Evidence} of a credit chain. */
+  @Variant(11)
+  record LatestCredit(CreditRecord credit) implements LogNote, Evidence {
+    @Override
+    public Inclusion getInclusion() {
+      return credit.credit().inclusion();
+    }
+  }
+
+  static boolean isNote(byte[] record) {
+    return record[0] < 0;
+  }
+
+  static LogNote decode(byte[] record) {
+    // Version 129 only lacks SealedRevocation.
+    Codec<LogNote> codec = Codec.of(LogNote.class);
+    return codec.withVersion(FORMAT_VERSION, Map.of(129, codec::read)).decode(record);
+  }
+
+  default byte[] encode() {
+    return Codec.of(LogNote.class).withVersion(FORMAT_VERSION).encode(this);
+  }
+
+  /** Returns the index records of this note, which is at {@code position}. */
+  default RecordArray indexAt(IndexKeys keys, long position) {
+    RecordArray records = new RecordArray(1);
+    switch (this) {
+      case Replacement(int zone, long height, _) ->
+          records.add(
+              keys.getZoneKey(IndexKeys.Kind.REPLACEMENTS, zone, height), position, position, 0);
+      case Evidence evidence -> {
+        Inclusion inclusion = evidence.getInclusion();
+        records.add(
+            keys.getZoneKey(
+                IndexKeys.Kind.EVIDENCE,
+                inclusion.header().zone(),
+                inclusion.header().height(),
+                inclusion.index()),
+            position,
+            position,
+            0);
+      }
+      case SealedRevocation(StoredRevocation(Revocation revocation, boolean revokesAll)) -> {
+        Address channel = revocation.terms().channel();
+        IndexKey key = keys.getRevocationKey(revocation.terms());
+        records.add(key, position, position, 0);
+        records.add(
+            keys.getZoneKey(IndexKeys.Kind.SEALED_REVOCATIONS, channel.zone()),
+            position,
+            position,
+            0);
+        IndexKeys.Kind kind =
+            revokesAll ? IndexKeys.Kind.ALL_DELEGATES_REVOKED : IndexKeys.Kind.CHANNEL_REVOCATIONS;
+        int delegateHash = (int) key.high() & Integer.MAX_VALUE;
+        records.add(keys.getChannelKey(kind, channel, null), position, position, delegateHash);
+      }
+      case Released _, BooksAt _, Outline _ -> {}
+    }
+    return records;
+  }
+}

@@ -1,0 +1,87 @@
+package io.nereid.watchtower.history.endpoint;
+
+import io.nereid.peer.watchtower.ReadPriority;
+import io.nereid.protocol.core.Address;
+import io.nereid.watchtower.acceptor.ZoneStore;
+import io.nereid.watchtower.history.read.HistoryReader;
+import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.history.read.ZoneArchive;
+import io.nereid.watchtower.history.read.ZoneHistory;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients' reads of one zone's archive, which never delay an exit or a link. Owned by the event
+ * loop.
+ */
+public final class PublicReader {
+  private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Shorter than a round of the collector, which drops later reports. */
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(300);
+
+  private final StoreContext context;
+  private final ZoneStore store;
+  private final ReadBarrier barrier;
+  private final SealedRevocations revocations;
+
+  public PublicReader(
+      StoreContext context, ZoneStore store, ReadBarrier barrier, SealedRevocations revocations) {
+    this.revocations = revocations;
+    this.context = context;
+    this.store = store;
+    this.barrier = barrier;
+  }
+
+  public ZoneArchive getArchive() {
+    return store.getArchive();
+  }
+
+  public SealedRevocations getRevocations() {
+    return revocations;
+  }
+
+  /** See {@link ReadBarrier#awaitCurrent}. */
+  public void awaitCurrent(Consumer<Boolean> callback) {
+    barrier.awaitCurrent(callback);
+  }
+
+  /** Like {@link ZoneArchive#read}. */
+  public <T> void readHistory(
+      Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(null, ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
+  }
+
+  /** Like {@link #readHistory}, in the turn of {@code channel}. */
+  public <T> void readChannel(
+      Address channel,
+      ReadPriority priority,
+      Function<ZoneHistory, @Nullable T> query,
+      Consumer<@Nullable T> callback) {
+    read(channel, priority, HISTORY_TIMEOUT, query, callback);
+  }
+
+  public <T> void readForAudit(
+      Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
+    read(null, ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
+  }
+
+  private <T> void read(
+      @Nullable Address channel,
+      ReadPriority priority,
+      Duration timeout,
+      Function<ZoneHistory, @Nullable T> query,
+      Consumer<@Nullable T> callback) {
+    context
+        .reads()
+        .read(
+            store.getChain().getZone(),
+            channel,
+            priority,
+            timeout,
+            blocks -> query.apply(new HistoryReader(blocks, context)),
+            callback);
+  }
+}

@@ -1,0 +1,34 @@
+package io.nereid.watchtower.history.read;
+
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.acceptor.Incarnations;
+import io.nereid.watchtower.acceptor.LedgerLease;
+import io.nereid.watchtower.block.BlockVerifier;
+import io.nereid.watchtower.history.log.BlockStore;
+import java.util.List;
+
+/** What the zones of one watchtower share. */
+public record StoreContext(
+    Environment environment,
+    Topology topology,
+    BlockStore store,
+    BlockVerifier verifier,
+    ReadPool reads,
+    Incarnations incarnations,
+    LedgerLease lease) {
+  public Network getNetwork() {
+    return environment.network();
+  }
+
+  public List<Integer> listAssignedZones() {
+    return topology.listAssignedZones(getNetwork().getLocalNode());
+  }
+
+  public List<NodeId> listPeers(int zone) {
+    NodeId localNode = getNetwork().getLocalNode();
+    return topology.getWatchtowers(zone).stream().filter(node -> !node.equals(localNode)).toList();
+  }
+}
