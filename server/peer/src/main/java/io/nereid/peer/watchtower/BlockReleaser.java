@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockReleaser {
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+
+  /** Without work and with all watchtowers active, only every this many ticks sends a probe. */
+  private static final int IDLE_PROBE_TICKS = 5;
+
   private static final int MIN_RETRANSMIT_TICKS = 3;
   private static final int MAX_RETRANSMIT_TICKS = 20;
   private static final int RECOVERY_RETRY_TICKS = 10;
@@ -93,7 +97,6 @@ public final class BlockReleaser {
   private final List<Target> targets = new ArrayList<>();
   private final Map<Long, PendingBlock> unreleased = new HashMap<>();
   private final Deque<Confirmation> confirmations = new ArrayDeque<>();
-  private final Cancellable ticker;
 
   /** A probe's nonce is this plus its round, so no answer to another leadership matches. */
   private final long nonceBase;
@@ -101,6 +104,7 @@ public final class BlockReleaser {
   /** A notice that waits for the next block, query or tick, so that it shares their system call. */
   private @Nullable Released pendingNotice;
 
+  private Cancellable ticker;
   private long releasedHeight;
   private long journaledHeight;
 
@@ -108,6 +112,7 @@ public final class BlockReleaser {
   private long appendedBytes;
   private long startedRound;
   private long tickCount;
+  private long roundAtLastTick;
   private boolean stopped;
 
   BlockReleaser(
@@ -131,8 +136,8 @@ public final class BlockReleaser {
     for (NodeId watchtower : watchtowers) {
       targets.add(new Target(watchtower, targets.size(), watchtowers.size()));
     }
-    this.ticker = loop.scheduleRepeating(TICK_PERIOD, this::tick);
-    sendProbe();
+    this.ticker = scheduleTick();
+    sendProbe(false);
   }
 
   /** Sends {@code block}, whose height must follow that of the last one. */
@@ -170,7 +175,7 @@ public final class BlockReleaser {
   public void confirmChain(LongConsumer callback) {
     if (!stopped) {
       confirmations.add(new Confirmation(++startedRound, appendedHeight, callback));
-      sendProbe();
+      sendProbe(true);
     }
   }
 
@@ -328,10 +333,22 @@ public final class BlockReleaser {
     }
   }
 
-  private void tick() {
-    tickCount++;
+  /** All releasers of a loop tick together, so that their probes share a packet. */
+  private Cancellable scheduleTick() {
+    long periodNanos = TICK_PERIOD.toNanos();
+    return loop.schedule(
+        Duration.ofNanos(periodNanos - Math.floorMod(loop.nanoTime(), periodNanos)), this::tick);
+  }
 
-    sendProbe();
+  private void tick() {
+    ticker = scheduleTick();
+    if (isProbeDue()) {
+      sendProbe(false);
+    } else {
+      sendPendingNotice();
+    }
+    roundAtLastTick = startedRound;
+    tickCount++;
     for (Target target : targets) {
       if (Math.max(target.syncedHeight, releasedHeight) >= appendedHeight) {
         target.stalledTicks = 0;
@@ -339,6 +356,17 @@ public final class BlockReleaser {
         retransmitIfDue(target);
       }
     }
+  }
+
+  private boolean isProbeDue() {
+    if (startedRound > roundAtLastTick) {
+      // The reads' own probes suffice while every watchtower answers them.
+      return targets.stream().anyMatch(target -> target.confirmedRound <= roundAtLastTick);
+    }
+    boolean isIdle =
+        confirmations.isEmpty()
+            && targets.stream().allMatch(it -> it.active && it.syncedHeight >= appendedHeight);
+    return !isIdle || Math.floorDiv(loop.nanoTime(), TICK_PERIOD.toNanos()) % IDLE_PROBE_TICKS == 0;
   }
 
   /** Only a reported loss is repaired early: duplicates would keep a slow watchtower slow. */
@@ -360,9 +388,10 @@ public final class BlockReleaser {
     }
   }
 
-  private void sendProbe() {
+  private void sendProbe(boolean awaitsSync) {
     sendPendingNotice();
-    broadcastNotice(new Probe(nonceBase + startedRound, appendedHeight, releasedHeight));
+    broadcastNotice(
+        new Probe(nonceBase + startedRound, appendedHeight, releasedHeight, awaitsSync));
   }
 
   private void broadcastNotice(Notice notice) {

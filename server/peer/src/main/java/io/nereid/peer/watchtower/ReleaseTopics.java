@@ -20,9 +20,14 @@ public final class ReleaseTopics {
   @Variant(1)
   public record Released(BlockId block) implements Notice {}
 
-  /** Asks for an acknowledgement of at most {@code appendedHeight} that echoes {@code nonce}. */
+  /**
+   * Asks for an acknowledgement of at most {@code appendedHeight} that echoes {@code nonce}.
+   *
+   * @param awaitsSync whether the answer may wait for a sync that is due, and so share its packet
+   */
   @Variant(2)
-  public record Probe(long nonce, long appendedHeight, long releasedHeight) implements Notice {}
+  public record Probe(long nonce, long appendedHeight, long releasedHeight, boolean awaitsSync)
+      implements Notice {}
 
   /** No block above {@code height} was signed before the process {@code incarnation} started. */
   @Variant(3)

@@ -25,6 +25,9 @@ public final class LeaderEndpoint {
 
   private final long[] acknowledgedHeights = new long[NodeId.REPLICAS_PER_ZONE];
 
+  /** By replica, the nonce of a probe that the next sync answers, or 0. */
+  private final long[] deferredNonces = new long[NodeId.REPLICAS_PER_ZONE];
+
   public LeaderEndpoint(StoreContext context, ZoneStore zoneStore, ZoneRepair repair) {
     this.context = context;
     this.repair = repair;
@@ -47,11 +50,15 @@ public final class LeaderEndpoint {
   public void receiveNotice(NodeId replica, Notice notice) {
     switch (notice) {
       case Released(BlockId block) -> zoneStore.markReleased(block);
-      case Probe(long nonce, long appendedHeight, long releasedHeight) -> {
+      case Probe(long nonce, long appendedHeight, long releasedHeight, boolean awaitsSync) -> {
         repair.receiveReleasedHeight(releasedHeight);
         tracker.receiveLeaderHeights(releasedHeight, appendedHeight);
         sentHeights[replica.index()] = appendedHeight;
-        acknowledge(replica, nonce);
+        if (awaitsSync && isSyncDue(appendedHeight)) {
+          deferredNonces[replica.index()] = nonce;
+        } else {
+          acknowledge(replica, nonce);
+        }
       }
       case RecoveryPoint(int generation, long incarnation, long height) -> {
         NodeId localNode = context.getNetwork().getLocalNode();
@@ -62,10 +69,16 @@ public final class LeaderEndpoint {
     }
   }
 
+  private boolean isSyncDue(long height) {
+    return chain.getSyncedHeight() < height
+        && height < zoneStore.getInbox().getFirstMissingHeight();
+  }
+
   private void acknowledgeSync() {
     for (int index = 0; index < sentHeights.length; index++) {
       if (Math.min(sentHeights[index], chain.getSyncedHeight()) > acknowledgedHeights[index]) {
-        acknowledge(NodeId.ofReplica(chain.getZone(), index), 0);
+        acknowledge(NodeId.ofReplica(chain.getZone(), index), deferredNonces[index]);
+        deferredNonces[index] = 0;
       }
     }
   }

@@ -52,6 +52,7 @@ public final class Leader {
   private final Links links;
   private final Admission admission;
   private final RevocationQueue revocations;
+  private final ReadBarrier barrier;
   private final Sequencer sequencer;
   private final ZoneReads reads;
   private final GatewaySessions gateways;
@@ -103,7 +104,7 @@ public final class Leader {
             ledger::getNetDebitCap,
             this::resolveTakenSequence,
             this::wakeSequencer);
-    ReadBarrier barrier = new ReadBarrier(state, releases, this::wakeSequencer);
+    barrier = new ReadBarrier(state, releases, this::wakeSequencer);
     RevokedDelegates revoked = new RevokedDelegates(context, loop, state, barrier, watchers);
     revocations = new RevocationQueue(state, revoked, this::wakeSequencer);
     sequencer =
@@ -268,6 +269,7 @@ public final class Leader {
     if (snapshot != null) {
       uploadSnapshot(snapshot);
     }
+    barrier.startReads();
     sequencer.wake();
   }
 

@@ -59,8 +59,12 @@ final class ReadBarrier {
     onInput.run();
   }
 
-  boolean hasInput() {
-    return !tokenChecks.isEmpty() || !reads.isEmpty();
+  boolean hasTokens() {
+    return !tokenChecks.isEmpty();
+  }
+
+  boolean hasReads() {
+    return !reads.isEmpty();
   }
 
   void startRound(Verifier verifier) {
@@ -74,6 +78,10 @@ final class ReadBarrier {
   void finishRound() {
     tokenCompletions.forEach(Runnable::run);
     tokenCompletions.clear();
+  }
+
+  /** Takes the waiting reads' values, and sends their probe. */
+  void startReads() {
     if (reads.isEmpty()) {
       return;
     }

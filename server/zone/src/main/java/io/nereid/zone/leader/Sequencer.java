@@ -107,7 +107,8 @@ final class Sequencer {
     }
     return !releases.isFull()
         && (admission.getQueueLength() > 0
-            || reads.hasInput()
+            || reads.hasTokens()
+            || (reads.hasReads() && uncommitted.isEmpty())
             || revocations.hasInput()
             || ledger.hasInput()
             || links.hasArrivals()
@@ -158,6 +159,10 @@ final class Sequencer {
         && verified.arrivals.isEmpty()
         && verified.confirmations.isEmpty()
         && !ledger.hasInput()) {
+      // Otherwise the probe leaves with the next blocks, in the same packet.
+      if (uncommitted.isEmpty()) {
+        reads.startReads();
+      }
       return null;
     }
     Batch batch =

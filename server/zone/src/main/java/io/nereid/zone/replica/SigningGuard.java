@@ -141,7 +141,7 @@ final class SigningGuard {
    */
   private void announceReleasedHeight() {
     long headHeight = machine.getState().getHead().height();
-    sendNotice(new ReleaseTopics.Probe(0, headHeight, machine.getReleasedHeight()));
+    sendNotice(new ReleaseTopics.Probe(0, headHeight, machine.getReleasedHeight(), false));
   }
 
   private void sendNotice(ReleaseTopics.Notice notice) {

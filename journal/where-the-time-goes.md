@@ -1,0 +1,36 @@
+# Where the time goes
+
+The main job at full size: 30,000 wallet payments a second, a sixth of them to one merchant, with 48 zones, 12.4 million channels and 400,000 listening merchants.
+Every measurement here was run by a model, on shared virtual machines whose speed varies by up to a factor of 2. Their traffic passes through user-space tunnels that use the machines' own cores.
+
+## The limit
+
+| Resource | Count | Least |
+| --- | --- | --- |
+| Time of a cross-zone payment | 7 round trips of 2.3 ms (wallet, gateway, two commits, two releases, link), and 4 syncs of 0.5 ms, in sequence | 18 ms |
+| Time of a read | 3 round trips (wallet, gateway, watchtowers' confirmation) | 7 ms |
+| Server CPU a payment | 35 µs of signatures, hashes and I/O behind the gateways, and 210 µs for a handshake, its system calls and JSON | 245 µs, or 7 cores |
+
+The **reference** is a skeleton with only the protocol's messages, syncs and signatures, without the hop to the wallet. On such machines it had a p50 of 22 to 29 ms, and a p99 of 37, 47, 41, 37 and 69 ms in five runs.
+
+## Release 38d83f2c
+
+Nine zone servers, 3 watchtowers and 16 gateway machines had 4 cores each, and 16 generators 6. Each row is one run. The wallets were an independent client, whose latencies omit the hot merchant and up to 3 of 32 reports.
+
+| Offered a second | Final | p50; p90; p99, ms | Mean verify; commit; release, ms | Server cores |
+| --- | --- | --- | --- | --- |
+| 2,000 | All | 29; 42; 60 | 0.3; 2.7; 5.8 | 14 |
+| 15,000 | All | 100; 273; 2,560 | 3.3; 7.2; 16.1 | 37, or 2,430 µs a payment |
+| 30,000 | 20,600 a second; 26% missed | 3,500; miss; miss | 4.6; 10.3; 26.5 | 57 |
+
+| The median machine at 15,000 a second, cores | Product | Tunnel and kernel | Other tenants | Idle | Threads waiting for a core | Disk busy | Packets a second | µs a payment |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Zone server | 1.04 | 0.91 | 0.30 | 1.6 | 0.45 | 15% | 17,000 | 640 |
+| Watchtower | 2.20 | 0.60 | 0.06 | 0.9 | 1.98 | 19% | 6,000 | 430 |
+| Gateway | 1.26 | 1.12 | 0.25 | 1.2 | 1.08 | | 31,000 | 1,355 |
+| Generator | 1.86 | 0.84 | 1.01 | 2.1 | 2.35 | | 24,000 | |
+
+- The watchtowers spent 47% of their CPU on history pages, and their collectors stopped them for 7 to 8% of the time. Every payment passes them twice.
+- At 30,000 a second, retries turned 6,000 history reads a second into 16,500 dropped ones.
+- The last payments were the busiest merchants'. The server that led their zone had a mean of 150 ms against 68 to 92, and answered `overloaded` 82 times a second.
+- A leader's collector paused for 12 to 18 ms about once a second, and each zone's title tree took 6.2 ms of its loop every 2 s.
