@@ -14,7 +14,7 @@ import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.api.KeyApi;
 import io.nereid.zone.api.ZoneApi;
-import io.nereid.zone.leader.Leader;
+import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneOptions;
@@ -77,6 +77,7 @@ public final class GroupNode {
       group.ledger().fetchFreshHead(_ -> {});
     }
     group.zones().forEach(zone -> node.serveZone(zone, keys));
+    env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     ReadinessProbe.start(group, () -> node.replica);
     RecoveryProbe.start(group.zones().getFirst(), () -> node.findReplica(group.getFirstZone()));
     group.ledger().followHead(node::onLedgerHead);
@@ -97,8 +98,6 @@ public final class GroupNode {
     KeyApi.addRoute(env.router(), zone, keys);
     env.metrics()
         .registerHealthCheck(HealthCheck.DIVERGED, () -> replica.getZone(zone).findDivergence());
-    env.network()
-        .subscribe(LinkUpdate.TOPIC, (sender, update) -> onLinkUpdate(context, sender, update));
   }
 
   /** Returns null unless this replica holds the zone's current key. */
@@ -107,10 +106,10 @@ public final class GroupNode {
     return zoneReplica.hasCurrentKey() ? zoneReplica : null;
   }
 
-  private void onLinkUpdate(ZoneContext context, NodeId sender, LinkUpdate update) {
+  private void onLinkUpdate(NodeId sender, LinkUpdate update) {
     if (sender.role() == NodeId.Role.ZONE) {
-      context.peerLeaders().put(sender.zone(), sender);
-      Leader leader = replica.getZone(context.getZone()).getLeader();
+      group.zones().getFirst().peerLeaders().put(sender.zone(), sender);
+      GroupLeader leader = replica.getLeader();
       if (leader != null) {
         leader.onLinkUpdate(sender, update);
       }

@@ -167,7 +167,10 @@ class ChannelLimitTest {
   private void dropAnswers() {
     network.dropMessages(
         message ->
-            message.decode(LinkUpdate.TOPIC).filter(it -> !it.answers().isEmpty()).isPresent());
+            message
+                .decode(LinkUpdate.TOPIC)
+                .filter(it -> it.listLinks().stream().anyMatch(link -> !link.answers().isEmpty()))
+                .isPresent());
   }
 
   private Account createRecipient() {

@@ -98,7 +98,12 @@ class CurrentReadsTest extends ZoneFixture {
     pay(alice, carol, 1);
     network.dropMessages(
         message ->
-            message.decode(LinkUpdate.TOPIC).filter(update -> update.credits() != null).isPresent()
+            message
+                    .decode(LinkUpdate.TOPIC)
+                    .filter(
+                        update ->
+                            update.listLinks().stream().anyMatch(link -> link.credits() != null))
+                    .isPresent()
                 || message
                     .decode(QueryTopics.REQUESTS)
                     .filter(it -> it.query() instanceof QueryTopics.CreditSegments)

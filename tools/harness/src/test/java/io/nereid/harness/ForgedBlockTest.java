@@ -96,7 +96,7 @@ class ForgedBlockTest extends ZoneFixture {
         .send(
             cluster.waitForLeader(0),
             LinkUpdate.TOPIC,
-            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
+            BlockForger.createLinkUpdate(1, 0, segment));
     ledger.runForBlocks(2);
 
     pay(alice, carol, 10);

@@ -231,7 +231,7 @@ class LedgerOutageTest extends ZoneFixture {
         .send(
             cluster.waitForLeader(1),
             LinkUpdate.TOPIC,
-            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
+            BlockForger.createLinkUpdate(0, 1, segment));
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(cluster.findStatus(cluster.waitForLeader(1)).orElseThrow().titlesTotal())

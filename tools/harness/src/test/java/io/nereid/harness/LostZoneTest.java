@@ -122,6 +122,9 @@ class LostZoneTest extends ZoneFixture {
   @ValueSource(booleans = {false, true})
   void deliveredTransferOfASealedZoneReadsAsDelivered(boolean recipientIsSealed) {
     Claim exit = ledger.signExit(alice);
+    // A zone that has never led has given no allowance, and a transfer to it would be refused.
+    waitForLeader(1);
+    ledger.runForBlocks(1);
     cluster.listReplicas(1).forEach(Host::crash);
     assertThat(alice.submit(alice.sign(carol, 700))).isInstanceOf(Outcome.Pending.class);
     ledger.runForBlocks(2);

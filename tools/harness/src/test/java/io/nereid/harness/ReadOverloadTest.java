@@ -241,10 +241,7 @@ class ReadOverloadTest {
 
   /** Is false for the heartbeats, from which a zone learns that it must pull. */
   private static boolean hasLinkSegments(SentMessage message) {
-    return message
-        .decode(LinkUpdate.TOPIC)
-        .filter(update -> update.debits() != null || update.credits() != null)
-        .isPresent();
+    return message.decode(LinkUpdate.TOPIC).filter(LinkUpdate::hasSegments).isPresent();
   }
 
   private long countPendingTransfers() {

@@ -195,7 +195,7 @@ class StateEquivocationTest {
         .send(
             cluster.waitForLeader(1),
             LinkUpdate.TOPIC,
-            new LinkUpdate(null, 0, 0, segment, null, 1, List.of(), List.of()));
+            BlockForger.createLinkUpdate(0, 1, segment));
     ledger.runForBlocks(4);
     assertThat(carol.readBalance()).isEqualTo(9_000);
   }

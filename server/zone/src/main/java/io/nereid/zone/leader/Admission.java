@@ -162,12 +162,9 @@ final class Admission {
     return queue.size();
   }
 
-  void takeRequests(Round round, int maxCount) {
-    long nowNanos = loop.nanoTime();
-    for (int i = 0; i < maxCount && !queue.isEmpty(); i++) {
-      Request request = queue.remove();
-      request.takenNanos = nowNanos;
-      round.addRequest(request);
+  void takeRequests(Round round) {
+    while (!queue.isEmpty() && round.hasRequestCapacity()) {
+      round.addRequest(queue.remove());
       overload.onTaken();
     }
   }

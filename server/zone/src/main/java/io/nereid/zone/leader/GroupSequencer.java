@@ -1,21 +1,31 @@
 package io.nereid.zone.leader;
 
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.ZoneBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the rounds of one term for all of a group's zones: collect, verify on the workers, propose
- * as one entry. One round is verified while earlier ones commit and are stored. Owned by the event
- * loop.
+ * Runs the rounds of one term for all of a group's zones: collect, verify, propose as one entry.
+ * Inputs are verified while their round is still open, and while earlier rounds commit and are
+ * stored. Owned by the event loop.
  *
  * <p>A round starts once there is input and the last one is two commit latencies old, within
  * bounds, or a zone has a full batch. That is the whole pacing rule: where commits are slow, fewer
  * messages and syncs shorten the tail by more than the wait adds (journal/groups.md).
  */
-public final class GroupSequencer {
+final class GroupSequencer {
+  private enum Phase {
+    IDLE,
+    /** The round's end is scheduled, and it takes inputs. */
+    OPEN,
+    /** It waits for its last signatures. */
+    CLOSED
+  }
+
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final int SMOOTHING_DIVISOR = 16;
@@ -31,10 +41,11 @@ public final class GroupSequencer {
   private int uncommittedRoundCount;
   private int uncommittedConfirmationCount;
 
-  /** True from when a round is scheduled until it is proposed. */
-  private boolean isRoundOpen;
+  private Phase phase = Phase.IDLE;
+  private @Nullable Cancellable closeTimer;
+  private boolean isCollectionScheduled;
 
-  public GroupSequencer(EventLoop loop, BatchLog log) {
+  GroupSequencer(EventLoop loop, BatchLog log) {
     this.loop = loop;
     this.log = log;
     verifier = new Verifier(loop);
@@ -70,25 +81,55 @@ public final class GroupSequencer {
     }
   }
 
-  /** Schedules a round if {@code zone} has input, and there is room for it. */
+  /**
+   * Opens a round if {@code zone} has input and there is room, or adds the input to the open one.
+   */
   void wake(Sequencer zone) {
-    if (isRoundOpen || uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS || !zone.isReady()) {
+    if (isCollectionScheduled
+        || phase == Phase.CLOSED
+        || uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS
+        || !zone.isReady()) {
       return;
     }
-    isRoundOpen = true;
+    // In a later task, which takes all the inputs that were read together.
+    isCollectionScheduled = true;
+    loop.execute(this::collectInputs);
+  }
+
+  private void collectInputs() {
+    isCollectionScheduled = false;
+    if (phase == Phase.CLOSED || uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS) {
+      return;
+    }
     long delayNanos = nextStartNanos - loop.nanoTime();
-    if (delayNanos <= 0 || zones.stream().anyMatch(Sequencer::hasFullBatch)) {
-      loop.execute(this::startRound);
-    } else {
-      loop.schedule(Duration.ofNanos(delayNanos), this::startRound);
+    boolean isDue = delayNanos <= 0;
+    for (Sequencer zone : zones) {
+      if (zone.isReady()) {
+        zone.collectInputs(verifier);
+        isDue |= zone.hasFullBatch();
+      }
+    }
+    if (isDue) {
+      closeRound();
+      return;
+    }
+    verifier.verifyFullBatches();
+    if (phase == Phase.IDLE) {
+      phase = Phase.OPEN;
+      closeTimer = loop.schedule(Duration.ofNanos(delayNanos), this::closeRound);
     }
   }
 
-  private void startRound() {
+  private void closeRound() {
+    if (closeTimer != null) {
+      closeTimer.cancel();
+      closeTimer = null;
+    }
+    phase = Phase.CLOSED;
     nextStartNanos =
         loop.nanoTime() + Math.clamp(2 * meanCommitNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     List<Sequencer> readyZones = zones.stream().filter(Sequencer::isReady).toList();
-    readyZones.forEach(zone -> zone.startRound(verifier));
+    readyZones.forEach(zone -> zone.closeRound(verifier));
     verifier.verify(() -> proposeRound(readyZones));
   }
 
@@ -112,7 +153,7 @@ public final class GroupSequencer {
             zones.forEach(this::wake);
           });
     }
-    isRoundOpen = false;
+    phase = Phase.IDLE;
     zones.forEach(this::wake);
   }
 }

@@ -63,8 +63,8 @@ public final class Leader {
   private @Nullable ZoneSnapshot unreleasedSnapshot;
 
   /**
-   * Starts to lead. {@code group} proposes a batch, and {@link #applyProposal} follows its commit.
-   * It takes no input until block {@code firstHeight} is released.
+   * Starts to lead. {@code groupLeader} proposes a batch, and {@link #applyProposal} follows its
+   * commit. It takes no input until block {@code firstHeight} is released.
    */
   public Leader(
       ZoneContext context,
@@ -72,7 +72,8 @@ public final class Leader {
       long firstHeight,
       SigningKey key,
       ZoneStateMachine machine,
-      GroupSequencer group) {
+      GroupLeader groupLeader) {
+    GroupSequencer group = groupLeader.getSequencer();
     this.context = context;
     this.machine = machine;
     ZoneState state = machine.getState();
@@ -92,7 +93,9 @@ public final class Leader {
             group::confirmLeadership);
     closings = new ClosingPublisher(context, loop, state, generation, key, releases);
     outcomes = new OutcomeSender(context, loop, releases, recent, this::resolveTakenSequence);
-    links = new Links(context, loop, state, ledger, this::wakeSequencer, outcomes);
+    links =
+        new Links(
+            context, loop, state, ledger, groupLeader.getLinks(), this::wakeSequencer, outcomes);
     admission =
         new Admission(
             context,
@@ -136,12 +139,13 @@ public final class Leader {
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
-    links.announce(unreleased.isEmpty() ? state.getBooks() : null);
+
     LedgerHead head = context.ledger().getHead();
     if (head != null) {
       ledger.setHead(head);
     }
     ledger.refreshRegistry();
+    links.start(unreleased.isEmpty() ? state.getBooks() : null);
   }
 
   /** Returns false if no more submissions fit; {@code reply} then fails as overloaded. */
@@ -227,14 +231,11 @@ public final class Leader {
 
   public void onLedgerHead(LedgerHead head) {
     ledger.onHead(head);
+    links.refreshDownLinks();
   }
 
   public void onGatewayUpdate(NodeId gateway, SubscriptionTopics.Update update) {
     gateways.onUpdate(gateway, update);
-  }
-
-  public void onLinkUpdate(NodeId sender, LinkUpdate update) {
-    links.onUpdate(sender, update);
   }
 
   /** Commit, then sign: executes the oldest proposal, which the log has just committed. */
@@ -277,6 +278,7 @@ public final class Leader {
   public void stop(ApiError error) {
     loop.cancel();
     sequencer.stop();
+    links.stop();
     releases.stop();
     if (unreleasedSnapshot != null) {
       unreleasedSnapshot.close();

@@ -76,14 +76,6 @@ final class LedgerFollower {
     fetchBlocks();
   }
 
-  /** Accepts a header that a peer passed on, so that a zone cut off from the ledger keeps up. */
-  void onPeerHeader(SignedLedgerHeader header) {
-    if (header.header().height() > getNewestEpoch()) {
-      header.verify(context.genesis());
-      adoptHeader(header);
-    }
-  }
-
   /** Adopts the group's newest keys, which come from another replica during a ledger outage. */
   void refreshRegistry() {
     LedgerHead confirmed = context.registryStore().getConfirmedHead();
@@ -161,7 +153,8 @@ final class LedgerFollower {
     return taken;
   }
 
-  private void adoptHeader(SignedLedgerHeader header) {
+  /** {@code header} must be verified. */
+  void adoptHeader(SignedLedgerHeader header) {
     if (newestHeader == null || header.header().height() > newestHeader.header().height()) {
       newestHeader = header;
       onInput.run();

@@ -1,15 +1,12 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.block.LinkTotals;
+import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
-import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.ScopedLoop;
-import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,13 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** A leader's exchange with one peer zone. Owned by the event loop. */
 final class Link {
-  static final Duration TICK = Duration.ofMillis(100);
-
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
-  private static final long HEARTBEAT_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** After this silence the peer's leader may have changed or died. */
-  private static final long SILENT_NANOS = Duration.ofMillis(600).toNanos();
 
   /** Longer than an election, so that a failover delays payments without refusing any. */
   private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
@@ -37,9 +28,6 @@ final class Link {
 
   /** A debit that a responsive peer has not credited for this long shows congestion. */
   private static final Duration LAGGING_AGE = Duration.ofMillis(500);
-
-  /** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
-  private static final long BROADCAST_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
   interface CreditListener {
@@ -52,7 +40,9 @@ final class Link {
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final ZoneState state;
+  private final Links owner;
   private final LedgerFollower ledger;
+  private final PeerZone peerZone;
   private final int peer;
   private final CreditListener creditListener;
   private final SegmentInbox<DebitSegment> debits;
@@ -62,13 +52,9 @@ final class Link {
   /** Countersignatures that are not in the log yet; at most the link's pending transfers. */
   private final Deque<CreditSegment> confirmations = new ArrayDeque<>();
 
-  private LinkTotals released = LinkTotals.ZERO;
-  private @Nullable NodeId peerLeader;
-  private boolean hasHeardPeer;
-  private long sentEpoch;
-  private long lastHeardNanos;
-  private long lastSentNanos;
-  private long lastBroadcastNanos;
+  /** The peer's silence counts from this leader's start, or from the peer's registration. */
+  private long startNanos;
+
   private long lastPollNanos;
 
   /** The last debit that was released at {@code markedNanos}. It moves on once that is credited. */
@@ -81,15 +67,16 @@ final class Link {
       ZoneContext context,
       ScopedLoop loop,
       ZoneState state,
-      LedgerFollower ledger,
-      int peer,
-      Runnable onArrival,
+      Links owner,
+      PeerZone peerZone,
       CreditListener creditListener) {
     this.context = context;
     this.loop = loop;
     this.state = state;
-    this.ledger = ledger;
-    this.peer = peer;
+    this.owner = owner;
+    this.ledger = owner.getLedger();
+    this.peerZone = peerZone;
+    this.peer = peerZone.getZone();
     this.creditListener = creditListener;
     debits =
         new SegmentInbox<>(
@@ -101,7 +88,7 @@ final class Link {
             },
             DebitSegment::firstLinkSequence,
             DebitSegment::getLastLinkSequence,
-            onArrival);
+            () -> owner.onArrival(this));
     credits =
         new SegmentInbox<>(
             loop,
@@ -114,21 +101,15 @@ final class Link {
             CreditSegment::getLastLinkSequence,
             this::drainCredits);
     channels =
-        new PeerChannels(loop, state, peer, keys -> sendRecipients(keys, List.of()), onArrival);
-
-    lastHeardNanos = loop.nanoTime();
-    lastPollNanos = lastHeardNanos;
-    lastCreditNanos = lastHeardNanos;
-    // A new leader is connected to its peers' leaders only. Dialling all their followers at once
-    // would delay the failover by the handshakes (journal/tail-latency.md).
-    NodeId localNode = context.env().network().getLocalNode();
-    NodeId sibling = NodeId.ofReplica(peer, localNode.index());
-    Topology topology = context.topology();
-    peerLeader =
-        topology.getGroupReplica(sibling).equals(topology.getGroupReplica(localNode))
-            ? sibling
-            : context.peerLeaders().get(peer);
-    lastBroadcastNanos = lastHeardNanos - BROADCAST_NANOS * 3 / 4 * peer / context.getZoneCount();
+        new PeerChannels(
+            loop,
+            state,
+            peerZone,
+            keys -> owner.sendRecipients(peerZone, keys, List.of()),
+            owner::wakeSequencer);
+    startNanos = loop.nanoTime();
+    lastPollNanos = startNanos;
+    lastCreditNanos = startNanos;
   }
 
   int getPeer() {
@@ -141,7 +122,7 @@ final class Link {
 
   /** Returns false for a silent peer, whose election says nothing about its capacity. */
   boolean isLagging() {
-    return loop.nanoTime() - lastHeardNanos < 2 * HEARTBEAT_NANOS
+    return getSilenceNanos(loop.nanoTime()) < LAGGING_AGE.toNanos()
         && getPendingAge().compareTo(LAGGING_AGE) > 0;
   }
 
@@ -153,7 +134,11 @@ final class Link {
   Duration getSilence() {
     return ledger.isSealed(peer)
         ? Duration.ZERO
-        : Duration.ofNanos(loop.nanoTime() - lastHeardNanos);
+        : Duration.ofNanos(getSilenceNanos(loop.nanoTime()));
+  }
+
+  private long getSilenceNanos(long nowNanos) {
+    return Math.min(nowNanos - startNanos, nowNanos - peerZone.getHeardNanos());
   }
 
   /** Returns false while the topology lists a zone that the ledger has not been seen to have. */
@@ -162,16 +147,19 @@ final class Link {
   }
 
   boolean isDown() {
+    return isDown(loop.nanoTime());
+  }
+
+  boolean isDown(long nowNanos) {
     return !isRegistered()
-        || loop.nanoTime() - lastHeardNanos > DOWN_NANOS
-        || isStalled()
+        || getSilenceNanos(nowNanos) > DOWN_NANOS
+        || isStalled(nowNanos)
         || ledger.isSealed(peer);
   }
 
   /** A peer that cannot release its blocks keeps sending heartbeats. */
-  private boolean isStalled() {
-    return loop.nanoTime() - lastCreditNanos > STALLED_NANOS
-        && getPendingAge().toNanos() > STALLED_NANOS;
+  private boolean isStalled(long nowNanos) {
+    return nowNanos - lastCreditNanos > STALLED_NANOS && getPendingNanos(nowNanos) > STALLED_NANOS;
   }
 
   /**
@@ -185,67 +173,49 @@ final class Link {
    * Returns a lower bound on the age of the oldest pending transfer to a peer that is not sealed.
    */
   Duration getPendingAge() {
+    return Duration.ofNanos(getPendingNanos(loop.nanoTime()));
+  }
+
+  long getPendingNanos(long nowNanos) {
     return markedSequence < credits.getNextSequence() || ledger.isSealed(peer)
-        ? Duration.ZERO
-        : Duration.ofNanos(loop.nanoTime() - markedNanos);
+        ? 0
+        : nowNanos - markedNanos;
   }
 
-  void onUpdate(NodeId sender, LinkUpdate update) {
-    lastHeardNanos = loop.nanoTime();
-    if (!hasHeardPeer || !sender.equals(peerLeader)) {
-      hasHeardPeer = true;
-      peerLeader = sender;
-      send(null, null, true);
-    }
-    debits.receive(update.debits(), update.sentCount());
-    credits.receive(update.credits(), update.receivedCount());
-    channels.onUpdate(update);
-    if (!update.queries().isEmpty()) {
-      sendRecipients(List.of(), update.queries().stream().map(this::answerQuery).toList());
-    }
-  }
-
-  /** Pushes a released block's segments; {@code totals} are the link's after that block. */
-  void onReleased(
-      LinkTotals totals,
-      @Nullable DebitSegment debitSegment,
-      @Nullable CreditSegment creditSegment) {
-    // A new leader's first totals tell the peer which of its predecessor's segments were lost.
-    boolean hasNewTotals = !totals.equals(released);
-    released = totals;
-    if (hasNewTotals || debitSegment != null || creditSegment != null) {
-      send(debitSegment, creditSegment, false);
-    }
-  }
-
-  void tick() {
-    long now = loop.nanoTime();
+  /** {@code block} is the header of the segments of {@code update}, if it has any. */
+  void onUpdate(@Nullable SignedHeader block, LinkUpdate.PeerUpdate update) {
     if (!isRegistered()) {
-      lastHeardNanos = now; // Its silence counts from its registration.
+      peerZone.getGroup().requestComplete();
       return;
     }
-    boolean silent = now - lastHeardNanos > SILENT_NANOS;
-    // The peer's leader may have changed together with this zone's, and then knows no better.
-    if (peerLeader != null && (silent || !hasHeardPeer)) {
-      peerLeader = null;
-      announce();
+    debits.receive(
+        block == null || update.debits() == null ? null : update.debits().toSegment(block),
+        update.sentCount());
+    credits.receive(
+        block == null || update.credits() == null ? null : update.credits().toSegment(block),
+        update.receivedCount());
+    channels.onUpdate(update);
+    if (!update.queries().isEmpty()) {
+      owner.sendRecipients(
+          peerZone, List.of(), update.queries().stream().map(this::answerQuery).toList());
     }
-    channels.tick(isDown());
+  }
+
+  void tick(long nowNanos) {
+    if (!isRegistered()) {
+      startNanos = nowNanos;
+      return;
+    }
+    channels.tick(isDown(nowNanos));
     if (markedSequence < credits.getNextSequence()) {
-      markedSequence = released.sentCount();
-      markedNanos = now;
-    }
-    if (now - lastSentNanos >= HEARTBEAT_NANOS) {
-      send(null, null, true);
-    }
-    if (now - lastBroadcastNanos >= BROADCAST_NANOS) {
-      lastBroadcastNanos = now;
-      sendTo(NodeId.listReplicas(peer), createUpdate(null, null, true, List.of(), List.of()));
+      markedSequence = owner.getReleasedTotals(peer).sentCount();
+      markedNanos = nowNanos;
     }
     // A sealed peer may still send heartbeats, but it never announces the last blocks that its
     // watchtowers hold.
-    if ((silent || ledger.isSealed(peer)) && now - lastPollNanos >= SILENT_NANOS) {
-      lastPollNanos = now;
+    if ((getSilenceNanos(nowNanos) > PeerGroup.SILENT_NANOS || ledger.isSealed(peer))
+        && nowNanos - lastPollNanos >= PeerGroup.SILENT_NANOS) {
+      lastPollNanos = nowNanos;
       debits.pull();
       if (credits.getNextSequence() <= state.getLink(peer).sentCount()) {
         credits.pull();
@@ -253,9 +223,9 @@ final class Link {
     }
   }
 
-  /** Tells the peer who leads this zone. */
-  void announce() {
-    send(null, null, true);
+  /** Returns whether the next debits are here, even if {@link #peekArrival} withholds them. */
+  boolean hasDebits() {
+    return debits.peek() != null;
   }
 
   /** Returns the next debits, unless they belong to an epoch that this zone cannot enter yet. */
@@ -274,11 +244,11 @@ final class Link {
   }
 
   boolean hasConfirmations() {
-    return !confirmations.isEmpty() && ledger.hasCurrentRegistry();
+    return !confirmations.isEmpty();
   }
 
   @Nullable CreditSegment pollConfirmation() {
-    return hasConfirmations() ? confirmations.poll() : null;
+    return confirmations.poll();
   }
 
   void rejectArrival(DebitSegment segment) {
@@ -288,6 +258,7 @@ final class Link {
         segment.getLastLinkSequence(),
         peer);
     debits.rewind(segment.firstLinkSequence());
+    peerZone.getGroup().requestComplete();
   }
 
   void rejectConfirmation(CreditSegment segment) {
@@ -298,6 +269,7 @@ final class Link {
         peer);
     confirmations.removeIf(queued -> queued.firstLinkSequence() >= segment.firstLinkSequence());
     credits.rewind(segment.firstLinkSequence());
+    peerZone.getGroup().requestComplete();
     creditListener.onCreditsRejected();
   }
 
@@ -317,54 +289,13 @@ final class Link {
       credits.advance();
       lastCreditNanos = loop.nanoTime();
       confirmations.add(segment);
+      owner.onConfirmation(this);
       creditListener.onCredits(segment, tree);
     }
-  }
-
-  private void send(
-      @Nullable DebitSegment debitSegment,
-      @Nullable CreditSegment creditSegment,
-      boolean heartbeat) {
-    sendToLeader(createUpdate(debitSegment, creditSegment, heartbeat, List.of(), List.of()));
   }
 
   private LinkUpdate.Answer answerQuery(PublicKey recipient) {
     return new LinkUpdate.Answer(
         recipient, state.findChannel(recipient) != null, ChannelLimit.hasReserve(context, state));
-  }
-
-  private void sendRecipients(List<PublicKey> queries, List<LinkUpdate.Answer> answers) {
-    sendToLeader(createUpdate(null, null, false, queries, answers));
-  }
-
-  private void sendToLeader(LinkUpdate update) {
-    sendTo(peerLeader == null ? NodeId.listReplicas(peer) : List.of(peerLeader), update);
-  }
-
-  private LinkUpdate createUpdate(
-      @Nullable DebitSegment debitSegment,
-      @Nullable CreditSegment creditSegment,
-      boolean heartbeat,
-      List<PublicKey> queries,
-      List<LinkUpdate.Answer> answers) {
-    SignedLedgerHeader header =
-        heartbeat || ledger.getNewestEpoch() > sentEpoch ? ledger.getNewestHeader() : null;
-    sentEpoch = ledger.getNewestEpoch();
-    return new LinkUpdate(
-        header,
-        released.sentCount(),
-        released.receivedCount(),
-        debitSegment,
-        creditSegment,
-        ChannelLimit.computeAllowance(context, state),
-        queries,
-        answers);
-  }
-
-  private void sendTo(List<NodeId> replicas, LinkUpdate update) {
-    lastSentNanos = loop.nanoTime();
-    byte[] payload = LinkUpdate.TOPIC.codec().encode(update);
-    replicas.forEach(
-        replica -> context.env().network().sendBytes(replica, LinkUpdate.TOPIC.id(), payload));
   }
 }

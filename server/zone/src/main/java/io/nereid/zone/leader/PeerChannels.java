@@ -35,7 +35,7 @@ final class PeerChannels {
 
   private final EventLoop loop;
   private final ZoneState state;
-  private final int peer;
+  private final PeerZone peer;
   private final Consumer<List<PublicKey>> querySender;
   private final Runnable onResolved;
 
@@ -43,9 +43,6 @@ final class PeerChannels {
   private final Map<Hash, Query> queries = new LinkedHashMap<>();
 
   private List<PublicKey> unsentKeys = new ArrayList<>();
-
-  /** 0 until the peer says otherwise, so that a new leader opens no channel in a full zone. */
-  private int allowance;
 
   /** A link sequence that the peer had received while it was below its limit. */
   private long receivedCountBelowLimit;
@@ -55,7 +52,7 @@ final class PeerChannels {
   PeerChannels(
       EventLoop loop,
       ZoneState state,
-      int peer,
+      PeerZone peer,
       Consumer<List<PublicKey>> querySender,
       Runnable onResolved) {
     this.loop = loop;
@@ -63,17 +60,18 @@ final class PeerChannels {
     this.peer = peer;
     this.querySender = querySender;
     this.onResolved = onResolved;
-    receivedCountBelowLimit = state.getConfirmedCount(peer);
+    receivedCountBelowLimit = state.getConfirmedCount(peer.getZone());
   }
 
   boolean isFull() {
-    return allowance == 0;
+    return peer.getAllowance() == 0;
   }
 
   /** Returns whether the peer has room even if every transfer in flight to it opens a channel. */
   boolean mayOpenChannel() {
     return !isFull()
-        && state.getLink(peer).sentCount() + proposedCount - receivedCountBelowLimit < allowance;
+        && state.getLink(peer.getZone()).sentCount() + proposedCount - receivedCountBelowLimit
+            < peer.getAllowance();
   }
 
   void onProposed() {
@@ -95,9 +93,7 @@ final class PeerChannels {
     query.callbacks.add(callback);
   }
 
-  void onUpdate(LinkUpdate update) {
-    boolean wasFull = isFull();
-    allowance = update.allowance();
+  void onUpdate(LinkUpdate.PeerUpdate update) {
     if (!isFull()) {
       receivedCountBelowLimit = Math.max(receivedCountBelowLimit, update.receivedCount());
     }
@@ -111,10 +107,15 @@ final class PeerChannels {
               ? RecipientStatus.OPEN
               : answer.hasReserve() ? RecipientStatus.RESERVABLE : RecipientStatus.ABSENT);
     }
-    if (wasFull && mayOpenChannel()) {
-      resolveAll(RecipientStatus.UNKNOWN);
-    }
     onResolved.run();
+  }
+
+  /** Ends the queries that were needed only because the peer's allowance was unknown or 0. */
+  void onAllowanceGranted() {
+    if (!queries.isEmpty() && mayOpenChannel()) {
+      resolveAll(RecipientStatus.UNKNOWN);
+      onResolved.run();
+    }
   }
 
   /** Repeats the overdue queries, or ends all of them if the link is down. */

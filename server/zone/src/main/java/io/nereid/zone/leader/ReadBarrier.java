@@ -45,7 +45,7 @@ final class ReadBarrier {
    * Returns false if the next round is full. Otherwise replies whether the signatures are valid.
    */
   boolean tryVerifyToken(ReadAuthorization token, Supplier<Reply<Boolean>> reply) {
-    if (tokenChecks.size() >= MAX_ROUND_TOKENS) {
+    if (tokenChecks.size() + tokenCompletions.size() >= MAX_ROUND_TOKENS) {
       return false;
     }
     tokenChecks.add(new TokenCheck(token, reply.get()));

@@ -17,6 +17,9 @@ import java.util.Set;
  * The inputs of one zone's batch, while the {@link Verifier} checks their signatures and proofs.
  */
 final class Round {
+  /** Of each kind of segment. */
+  private static final int MAX_SEGMENT_TRANSFERS = 2_048;
+
   final List<DebitSegment> arrivals = new ArrayList<>();
   final List<CreditSegment> confirmations = new ArrayList<>();
   final List<Request> requests = new ArrayList<>();
@@ -33,13 +36,31 @@ final class Round {
 
   private final Set<Integer> brokenConfirmationLinks = new HashSet<>();
 
+  private int requestCount;
+  private int arrivedCount;
+  private int confirmedCount;
+  private long segmentBytes;
+
   Round(int zone, KeyRegistry registry, Verifier verifier) {
     this.zone = zone;
     this.registry = registry;
     this.verifier = verifier;
   }
 
+  boolean hasRequestCapacity() {
+    return requestCount < Sequencer.MAX_SUBMISSIONS;
+  }
+
+  boolean hasArrivalCapacity() {
+    return arrivedCount < MAX_SEGMENT_TRANSFERS && segmentBytes < SegmentSizes.BATCH_BYTES;
+  }
+
+  boolean hasConfirmationCapacity() {
+    return confirmedCount < MAX_SEGMENT_TRANSFERS && segmentBytes < SegmentSizes.BATCH_BYTES;
+  }
+
   void addRequest(Request request) {
+    requestCount++;
     Verifier.Check check = verifier.addCheck(1, request.submission.transfer()::addTo);
     Verifier.Check recipient = verifier.addKeyCheck(request.terms().recipient().key());
     completions.add(
@@ -59,6 +80,8 @@ final class Round {
   }
 
   void addArrival(Link link, DebitSegment segment) {
+    arrivedCount += segment.transfers().size();
+    segmentBytes += SegmentSizes.estimateBytes(segment);
     int peer = link.getPeer();
     Verifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
     Verifier.Check body =
@@ -74,6 +97,8 @@ final class Round {
   }
 
   void addConfirmation(Link link, CreditSegment segment) {
+    confirmedCount += segment.credits().size();
+    segmentBytes += SegmentSizes.estimateBytes(segment);
     int peer = link.getPeer();
     Verifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
     Verifier.Check body =

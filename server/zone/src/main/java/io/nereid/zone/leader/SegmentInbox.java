@@ -90,7 +90,8 @@ final class SegmentInbox<S> {
   }
 
   /**
-   * Forgets everything from {@code sequence}, which failed verification, until the next heartbeat.
+   * Forgets everything from {@code sequence}, which failed verification, until the peer repeats its
+   * count.
    */
   void rewind(long sequence) {
     nextSequence = Math.min(nextSequence, sequence);

@@ -25,11 +25,19 @@ final class SegmentSizes {
 
   /** Returns an upper bound on the size of the encoding. */
   static long estimateBytes(DebitSegment segment) {
-    return estimateBytes(segment.proof()) + (long) segment.transfers().size() * MAX_TRANSFER_BYTES;
+    return estimateDebitBytes(segment.proof(), segment.transfers().size());
   }
 
   static long estimateBytes(CreditSegment segment) {
-    return estimateBytes(segment.proof()) + (long) segment.credits().size() * 2 * Hash.BYTES;
+    return estimateCreditBytes(segment.proof(), segment.credits().size());
+  }
+
+  static long estimateDebitBytes(Multiproof proof, int transferCount) {
+    return estimateBytes(proof) + (long) transferCount * MAX_TRANSFER_BYTES;
+  }
+
+  static long estimateCreditBytes(Multiproof proof, int creditCount) {
+    return estimateBytes(proof) + (long) creditCount * 2 * Hash.BYTES;
   }
 
   /** Rejects a segment that only a stolen key signs, and that would stop the leader. */

@@ -25,8 +25,6 @@ final class Sequencer {
   /** Nobody waits for confirmations, so they wait this long for a batch with other input. */
   static final Duration CONFIRMATION_DELAY = Duration.ofMillis(100);
 
-  private static final int MAX_SEGMENT_TRANSFERS = 2_048;
-
   /** A batch in the log, with the requests of its submissions. */
   record Proposal(Batch batch, List<Request> requests, long proposedNanos) {}
 
@@ -102,6 +100,9 @@ final class Sequencer {
   }
 
   boolean isReady() {
+    if (round != null) {
+      return true;
+    }
     if (isAwaitingFirstRelease()) {
       return !isFirstBatchProposed;
     }
@@ -117,22 +118,27 @@ final class Sequencer {
   }
 
   boolean hasFullBatch() {
-    return !releases.isFull()
-        && admission.getQueueLength() >= MAX_SUBMISSIONS
-        && !isAwaitingFirstRelease();
+    return round != null && !round.hasRequestCapacity();
   }
 
-  void startRound(Verifier verifier) {
-    lastStartNanos = loop.nanoTime();
+  /** Adds the waiting inputs to the next round, and their signatures to {@code verifier}. */
+  void collectInputs(Verifier verifier) {
     if (isAwaitingFirstRelease()) {
       return;
     }
-    Round started = new Round(context.getZone(), ledger.getRegistry(), verifier);
-    round = started;
-    links.takeSegments(started, MAX_SEGMENT_TRANSFERS);
-    admission.takeRequests(started, MAX_SUBMISSIONS);
+    if (round == null) {
+      round = new Round(context.getZone(), ledger.getRegistry(), verifier);
+    }
+    links.takeSegments(round);
+    admission.takeRequests(round);
     revocations.startRound(verifier);
     reads.startRound(verifier);
+  }
+
+  /** Takes the round's last inputs. */
+  void closeRound(Verifier verifier) {
+    lastStartNanos = loop.nanoTime();
+    collectInputs(verifier);
   }
 
   /** Returns the batch of the verified round, which must be proposed, or null if it is empty. */
@@ -149,6 +155,9 @@ final class Sequencer {
     }
     round = null;
     verified.collectResults();
+    for (Request request : verified.requests) {
+      request.takenNanos = lastStartNanos;
+    }
     context.metrics().verificationTime.accept(loop.nanoTime() - lastStartNanos);
     long time = clock.getTime();
     List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);

@@ -23,8 +23,11 @@ final class Verifier {
   /** Below this, the fixed cost of a signature batch outweighs the gain of another worker. */
   private static final int MIN_SIGNATURES_PER_TASK = 192;
 
-  /** These take about 0.2 ms, which is less than two thread wake-ups add on a quiet machine. */
-  private static final int MAX_INLINE_SIGNATURES = 16;
+  /**
+   * A batch of this size costs a tenth more for each signature than a large one. Fewer signatures
+   * take less time on the loop than two thread wake-ups add.
+   */
+  private static final int MIN_WORKER_SIGNATURES = 32;
 
   /** A block's segments for the zones of one group arrive within a few rounds. */
   private static final int MAX_REMEMBERED_HEADERS = 1_024;
@@ -54,7 +57,11 @@ final class Verifier {
   private final LinkedHashMap<HeaderId, Check> headerChecks = new LinkedHashMap<>();
   private final LinkedHashMap<PublicKey, Check> keyChecks = new LinkedHashMap<>();
   private List<Check> checks = new ArrayList<>();
+  private int signatureCount;
   private int runningTaskCount;
+
+  /** Non-null once the round has all its checks. */
+  private @Nullable Runnable onVerified;
 
   Verifier(EventLoop loop) {
     this.loop = loop;
@@ -67,6 +74,7 @@ final class Verifier {
   Check addCheck(int signatureCount, Consumer<SignatureBatch> collector) {
     Check check = new Check(signatureCount, collector);
     checks.add(check);
+    this.signatureCount += signatureCount;
     return check;
   }
 
@@ -106,18 +114,36 @@ final class Verifier {
                 }));
   }
 
-  /** Verifies the checks added since the last call, then runs {@code onDone}. */
-  void verify(Runnable onDone) {
-    List<Check> round = checks;
-    checks = new ArrayList<>();
-    int signatureCount = round.stream().mapToInt(check -> check.signatureCount).sum();
-    if (signatureCount <= MAX_INLINE_SIGNATURES) {
-      runningTaskCount++;
-      finishTask(round, runChecks(round), onDone);
-      return;
+  /** Starts on the checks added so far, if they are enough for a worker and one is free. */
+  void verifyFullBatches() {
+    if (signatureCount >= MIN_WORKER_SIGNATURES && runningTaskCount < loop.getWorkerCount()) {
+      startTasks();
     }
+  }
+
+  /** Verifies all remaining checks, then runs {@code onDone}. None may be added until then. */
+  void verify(Runnable onDone) {
+    onVerified = onDone;
+    if (signatureCount >= MIN_WORKER_SIGNATURES) {
+      startTasks();
+    } else {
+      List<Check> task = takeChecks();
+      runningTaskCount++;
+      finishTask(task, runChecks(task));
+    }
+  }
+
+  private List<Check> takeChecks() {
+    List<Check> taken = checks;
+    checks = new ArrayList<>();
+    signatureCount = 0;
+    return taken;
+  }
+
+  private void startTasks() {
     int taskCount = Math.clamp(signatureCount / MIN_SIGNATURES_PER_TASK, 1, loop.getWorkerCount());
     int signaturesPerTask = Math.ceilDiv(signatureCount, taskCount);
+    List<Check> round = takeChecks();
     int start = 0;
     int count = 0;
     for (int end = 1; end <= round.size(); end++) {
@@ -125,7 +151,7 @@ final class Verifier {
       if (count >= signaturesPerTask || end == round.size()) {
         List<Check> task = round.subList(start, end);
         runningTaskCount++;
-        loop.compute(() -> runChecks(task), results -> finishTask(task, results, onDone));
+        loop.compute(() -> runChecks(task), results -> finishTask(task, results));
         start = end;
         count = 0;
       }
@@ -136,11 +162,13 @@ final class Verifier {
     return SignatureBatch.verifyGroups(task, (check, batch) -> check.collector.accept(batch));
   }
 
-  private void finishTask(List<Check> task, boolean[] results, Runnable onDone) {
+  private void finishTask(List<Check> task, boolean[] results) {
     for (int i = 0; i < results.length; i++) {
       task.get(i).isValid = results[i];
     }
-    if (--runningTaskCount == 0) {
+    Runnable onDone = onVerified;
+    if (--runningTaskCount == 0 && onDone != null) {
+      onVerified = null;
       onDone.run();
     }
   }

@@ -12,7 +12,8 @@ import java.util.Set;
 /**
  * What every part of a zone's replica shares for the life of its process.
  *
- * @param peerLeaders by zone, the replica that last sent a link update. Followers keep it too
+ * @param peerLeaders by a group's first zone, the replica that last sent a link update. Followers
+ *     keep it too
  * @param gateways those of the topology at the start, and any that have greeted since
  */
 public record ZoneContext(

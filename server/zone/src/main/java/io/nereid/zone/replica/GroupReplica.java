@@ -9,11 +9,10 @@ import io.nereid.replication.LogId;
 import io.nereid.replication.RaftLog;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.Environment;
-import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.BatchLog;
-import io.nereid.zone.leader.GroupSequencer;
+import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.BatchV1;
 import io.nereid.zone.state.ZoneBatch;
@@ -43,7 +42,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   private final Deque<Proposal> proposals = new ArrayDeque<>();
 
   /** Non-null while the log makes this replica the leader, even if no zone can serve yet. */
-  private @Nullable ScopedLoop term;
+  private @Nullable GroupLeader term;
 
   private record Proposal(Command command, Runnable onApplied) {}
 
@@ -88,6 +87,10 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  public @Nullable GroupLeader getLeader() {
+    return term;
   }
 
   public Replica getZone(int zone) {
@@ -213,15 +216,15 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   @Override
   public void onLeadershipGained() {
-    term = new ScopedLoop(group.env().loop());
-    GroupSequencer sequencer = new GroupSequencer(term, this);
-    zones.values().forEach(zone -> zone.startTerm(sequencer));
+    GroupLeader leader = new GroupLeader(group.zones().getFirst(), this);
+    term = leader;
+    zones.values().forEach(zone -> zone.startTerm(leader));
   }
 
   @Override
   public void onLeadershipLost() {
     if (term != null) {
-      term.cancel();
+      term.stop();
       term = null;
     }
     proposals.clear();

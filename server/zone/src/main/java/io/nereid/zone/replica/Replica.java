@@ -11,7 +11,7 @@ import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.zone.leader.GroupSequencer;
+import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.Batch;
@@ -44,7 +44,7 @@ public final class Replica {
   private @Nullable ZoneStateMachine machine;
 
   /** Non-null while the group replica leads. */
-  private @Nullable GroupSequencer sequencer;
+  private @Nullable GroupLeader groupLeader;
 
   /** The work toward leading with the key of {@link #attemptedGeneration}, in this term. */
   private @Nullable ScopedLoop attempt;
@@ -134,8 +134,8 @@ public final class Replica {
     return chainConflict != null;
   }
 
-  void startTerm(GroupSequencer termSequencer) {
-    sequencer = termSequencer;
+  void startTerm(GroupLeader termLeader) {
+    groupLeader = termLeader;
     // A ledger with an old log may lack this zone's key, and then no leader would ever report it.
     reportEpochHeader();
     updateAttempt();
@@ -151,7 +151,7 @@ public final class Replica {
   }
 
   void endTerm() {
-    sequencer = null;
+    groupLeader = null;
     stopAttempt();
   }
 
@@ -244,7 +244,7 @@ public final class Replica {
     boolean needsRebuild = getMachine() == null;
     boolean isCutKnown =
         current > 0 && current == keyring.getRegisteredGeneration(context.getZone());
-    if (sequencer == null
+    if (groupLeader == null
         || attempt != null
         || !keyring.isRegistered(context.getZone())
         || key == null
@@ -331,7 +331,7 @@ public final class Replica {
             computeFirstHeight(current),
             key,
             current,
-            Objects.requireNonNull(sequencer));
+            Objects.requireNonNull(groupLeader));
   }
 
   /**

@@ -47,10 +47,7 @@ record ReadOverload(
     faults.add(
         partitions.dropMessages(
             message ->
-                message
-                    .decode(LinkUpdate.TOPIC)
-                    .filter(it -> it.debits() != null || it.credits() != null)
-                    .isPresent()));
+                message.decode(LinkUpdate.TOPIC).filter(LinkUpdate::hasSegments).isPresent()));
     for (NodeId watchtower : context.cluster().getTopology().listNames(NodeId.Role.WATCHTOWER)) {
       faults.add(overloadWatchtower(watchtower));
     }

@@ -139,11 +139,11 @@ final class TrafficObserver {
   }
 
   private void observeLinkUpdate(LinkUpdate update) {
-    if (update.debits() != null) {
-      observeRelease(update.debits().block(), "a debit segment");
-    }
-    if (update.credits() != null) {
-      observeRelease(update.credits().block(), "a credit segment");
+    context.coverage().increment(update.isComplete() ? "link.complete" : "link.changes");
+    for (LinkUpdate.ZoneUpdate zone : update.zones()) {
+      if (zone.block() != null) {
+        observeRelease(zone.block(), "a segment");
+      }
     }
   }
 
