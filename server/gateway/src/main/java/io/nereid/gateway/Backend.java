@@ -1,18 +1,17 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the core loop.
  */
 final class Backend {
-  /** A request counts 1, and 1 more for each KiB of its body and fields. */
-  private static final int MAX_OPEN_WEIGHT = 16_384;
-
-  private static final int STATUS_UNAUTHORIZED = 401;
-  private static final int STATUS_UNAVAILABLE = 503;
+  /** A call counts 1, and 1 more for each KiB of its arguments. */
+  private static final int MAX_OPEN_WEIGHT = 32_768;
 
   /**
    * @param retryInterval the time between two attempts of one request
@@ -50,90 +46,73 @@ final class Backend {
 
   private final String name;
   private final EventLoop loop;
-  private final Tunnel tunnel;
+  private final Calls transport;
   private final List<NodeId> nodes;
+  private final int zone;
   private final Timing timing;
+  private final ApiError timeoutError;
   private final Set<Call> calls = new LinkedHashSet<>();
   private int openWeight;
   private int preferredIndex;
   private @Nullable NodeId leader;
 
-  Backend(String name, EventLoop loop, Tunnel tunnel, List<NodeId> nodes, Timing timing) {
+  /** {@code zone} selects the service of a group's replicas, and is 0 for other nodes. */
+  Backend(
+      String name, EventLoop loop, Calls transport, List<NodeId> nodes, int zone, Timing timing) {
     this.name = name;
     this.loop = loop;
-    this.tunnel = tunnel;
+    this.transport = transport;
     this.nodes = nodes;
+    this.zone = zone;
     this.timing = timing;
+    this.timeoutError =
+        ApiError.ofRetryable(
+            ErrorCode.UNAVAILABLE,
+            name + " did not answer within " + timing.timeout.toMillis() + " ms",
+            200);
     this.preferredIndex = loop.getRandom().nextInt(nodes.size());
   }
 
-  void send(HttpRequest request, ResponseListener listener) {
-    int byteCount =
-        request.body().size()
-            + request.path().length()
-            + countChars(request.query())
-            + countChars(request.headers());
-    int weight = 1 + byteCount / 1_024;
+  /** Runs {@code operation} with its encoded {@code arguments}, and replies its encoded result. */
+  void call(Operation<?, ?> operation, Bytes arguments, Reply<Bytes> reply) {
+    int weight = 1 + arguments.size() / 1_024;
     if (openWeight + weight > MAX_OPEN_WEIGHT) {
-      listener.onFailure(
+      reply.fail(
           ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many requests await " + name, 500));
       return;
     }
     openWeight += weight;
-    Call call = new Call(request, weight, listener);
+    Call call = new Call(operation, arguments, weight, reply);
     calls.add(call);
     call.sendTo(leader == null ? nodes.get(preferredIndex) : leader);
   }
 
-  private static int countChars(Map<String, String> fields) {
-    int count = 0;
-    for (Map.Entry<String, String> field : fields.entrySet()) {
-      count += field.getKey().length() + field.getValue().length();
-    }
-    return count;
-  }
-
-  /** Returns the error in {@code part}. A newer node can send one that this release lacks. */
-  static ApiError decodeError(TunnelTopics.ResponsePart part) {
-    try {
-      return Json.decode(part.body().array(), ApiError.class);
-    } catch (MalformedException e) {
-      return ApiError.of(
-          ErrorCode.UNAVAILABLE,
-          "a node's response with status " + part.status() + " is unreadable: " + e.getMessage());
-    }
+  /** Returns whether {@code error} says that no node answered. */
+  boolean isTimeout(ApiError error) {
+    return error.equals(timeoutError);
   }
 
   boolean hasLeader() {
     return leader != null;
   }
 
-  /**
-   * Sends every unanswered request to {@code node}, which has started to lead. It ends the
-   * responses that another node has started, so that their clients resubmit the rest.
-   */
+  /** Sends every unanswered call to {@code node}, which has started to lead. */
   void startTerm(NodeId node) {
     leader = node;
-    for (Call call : List.copyOf(calls)) {
-      if (call.partCount == 0) {
-        call.sendTo(node);
-      } else if (!call.target.equals(node)) {
-        call.failAsUnavailable("has a new leader");
-      }
-    }
+    calls.forEach(call -> call.restartAt(node));
   }
 
   void forgetLeader() {
     leader = null;
   }
 
-  /** Repeats and expires requests. */
+  /** Repeats and expires calls. */
   void onTick() {
     long now = loop.nanoTime();
     for (Call call : calls.isEmpty() ? List.<Call>of() : List.copyOf(calls)) {
       if (now - call.progressTime > timing.timeout.toNanos()) {
-        call.failAsUnavailable("did not answer within " + timing.timeout.toMillis() + " ms");
-      } else if (call.partCount == 0
+        call.fail(timeoutError);
+      } else if (call.split == null
           && leader == null
           && now - call.sendTime > timing.retryInterval.toNanos()) {
         call.sendToNext();
@@ -141,92 +120,105 @@ final class Backend {
     }
   }
 
-  private final class Call implements Tunnel.Listener {
-    final TunnelTopics.Request request;
+  private final class Call implements Calls.Listener {
+    final GatewayTopics.Call message;
+    final boolean isUrgent;
     final int weight;
-    final ResponseListener listener;
+    final Reply<Bytes> reply;
     NodeId target = nodes.getFirst();
     long sendTime;
     long progressTime = loop.nanoTime();
-    long execution;
-    int partCount;
     int rejectionCount;
     boolean hasTimeRejection;
-    @Nullable SplitResponse split;
+    @Nullable SplitResult split;
 
-    Call(HttpRequest request, int weight, ResponseListener listener) {
-      this.request = tunnel.open(request, this);
+    Call(Operation<?, ?> operation, Bytes arguments, int weight, Reply<Bytes> reply) {
+      this.message = new GatewayTopics.Call(transport.open(this), zone, operation.id(), arguments);
+      this.isUrgent = operation.priority() == Operation.Priority.WRITE;
       this.weight = weight;
-      this.listener = listener;
+      this.reply = reply;
     }
 
     void sendTo(NodeId node) {
       target = node;
       sendTime = loop.nanoTime();
-      tunnel.send(node, request);
+      transport.getOutbox().add(node, message, message.arguments().size(), isUrgent);
     }
 
     void sendToNext() {
       sendTo(nodes.get((nodes.indexOf(target) + 1) % nodes.size()));
     }
 
-    @Override
-    public void onPart(NodeId sender, TunnelTopics.ResponsePart part) {
-      if (partCount == 0 && part.index() == 0 && nodes.contains(sender)) {
-        if (part.status() == STATUS_UNAVAILABLE && retryAfterRejection(sender, part)) {
-          return;
-        }
-        if (part.status() == STATUS_UNAUTHORIZED && retryAfterTimeRejection(sender, part)) {
-          return;
-        }
-        preferredIndex = nodes.indexOf(sender);
-        target = sender;
-        execution = part.execution();
-      } else if (partCount == 0
-          || !sender.equals(target)
-          || part.execution() != execution
-          || part.index() != partCount) {
-        return;
-      }
-      partCount++;
-      progressTime = loop.nanoTime();
-      if (SplitResponse.startsWith(part)) {
-        split = tunnel.createSplitResponse();
-      }
-      if (split != null && !split.tryAdd(part)) {
-        fail(Responses.TOO_MUCH_OUTPUT);
-      } else if (part.isLast()) {
-        close();
-        listener.onPart(split == null ? part : split.join());
-      } else if (split == null) {
-        listener.onPart(part);
+    void restartAt(NodeId node) {
+      if (split == null || !split.getSender().equals(node)) {
+        releaseParts();
+        sendTo(node);
       }
     }
 
-    /** Returns false if the rejection is the request's answer. */
-    boolean retryAfterRejection(NodeId sender, TunnelTopics.ResponsePart part) {
-      if (sender.role() != NodeId.Role.ZONE) {
-        boolean hasUntriedNode = ++rejectionCount < nodes.size();
-        if (hasUntriedNode) {
-          sendToNext();
+    @Override
+    public void onResult(NodeId sender, GatewayTopics.Result result) {
+      if (nodes.contains(sender)) {
+        result.labels().forEach(reply::addLabel);
+        if (result.trace() != null) {
+          reply.setTrace(result.trace());
         }
-        return hasUntriedNode;
+        succeed(sender, result.value());
       }
-      if (decodeError(part).code() != ErrorCode.NOT_LEADER) {
-        return false;
+    }
+
+    @Override
+    public void onFailure(NodeId sender, ApiError error) {
+      if (nodes.contains(sender)
+          && split == null
+          && !retryAfterRejection(sender, error)
+          && !retryAfterTimeRejection(sender, error)) {
+        preferredIndex = nodes.indexOf(sender);
+        fail(error);
       }
-      if (sender.equals(leader)) {
-        forgetLeader();
+    }
+
+    @Override
+    public void onPart(NodeId sender, GatewayTopics.Part part) {
+      if (split == null && part.index() == 0 && nodes.contains(sender)) {
+        split = transport.createSplitResult(sender, part);
       }
-      return true;
+      if (split == null || !split.isContinuedBy(sender, part)) {
+        return;
+      }
+      progressTime = loop.nanoTime();
+      if (!split.tryAdd(part.value())) {
+        fail(Responses.TOO_MUCH_OUTPUT);
+      } else if (part.index() + 1 == part.count()) {
+        succeed(sender, split.join());
+      }
+    }
+
+    /** Returns false if {@code error} is the call's answer. */
+    boolean retryAfterRejection(NodeId sender, ApiError error) {
+      if (error.code() == ErrorCode.NOT_LEADER) {
+        if (sender.equals(leader)) {
+          forgetLeader();
+        }
+        return true;
+      }
+      boolean hasUntriedNode =
+          error.code() == ErrorCode.UNAVAILABLE
+              && sender.role() != NodeId.Role.ZONE
+              && ++rejectionCount < nodes.size();
+      if (hasUntriedNode) {
+        sendToNext();
+      }
+      return hasUntriedNode;
     }
 
     /** A watchtower checks a token's expiry by its own clock, so a second one must agree. */
-    boolean retryAfterTimeRejection(NodeId sender, TunnelTopics.ResponsePart part) {
-      if (hasTimeRejection
+    boolean retryAfterTimeRejection(NodeId sender, ApiError error) {
+      if (error.code() != ErrorCode.UNAUTHORIZED
+          || error.zoneTime() == null
+          || hasTimeRejection
           || sender.role() != NodeId.Role.WATCHTOWER
-          || nodes.size() == 1
-          || decodeError(part).zoneTime() == null) {
+          || nodes.size() == 1) {
         return false;
       }
       hasTimeRejection = true;
@@ -235,21 +227,28 @@ final class Backend {
       return true;
     }
 
-    void failAsUnavailable(String reason) {
-      fail(ApiError.ofRetryable(ErrorCode.UNAVAILABLE, name + " " + reason, 200));
+    void succeed(NodeId sender, Bytes result) {
+      preferredIndex = nodes.indexOf(sender);
+      close();
+      reply.succeed(result);
     }
 
     void fail(ApiError error) {
       close();
-      listener.onFailure(error);
+      reply.fail(error);
     }
 
     void close() {
       calls.remove(this);
       openWeight -= weight;
-      tunnel.close(request);
+      transport.close(message.id());
+      releaseParts();
+    }
+
+    void releaseParts() {
       if (split != null) {
         split.release();
+        split = null;
       }
     }
   }

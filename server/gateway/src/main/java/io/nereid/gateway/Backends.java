@@ -1,14 +1,17 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.gateway.SubscriptionTopics;
+import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Every node, as a gateway reaches it. The getters are thread-safe, and what they return is owned
@@ -19,54 +22,39 @@ final class Backends {
 
   /** The nodes that answer for one zone. */
   record Zone(
-      Backend replicas, ZoneSession session, Backend watchtowers, List<Backend> eachWatchtower) {}
+      Backend replicas,
+      ZoneLeader leader,
+      GroupSession session,
+      Backend watchtowers,
+      List<Backend> eachWatchtower) {}
 
   private final List<Backend> all = new ArrayList<>();
-  private final List<Zone> zones = new ArrayList<>();
-  private final Environment env;
-  private final Tunnel tunnel;
-  private final Backend self;
+  private final List<GroupSession> sessions = new ArrayList<>();
+  private final List<Zone> zones;
+  private final EventLoop loop;
+  private final Calls calls;
   private final Backend ledger;
   private final Backend ledgerHead;
   private final Backend ledgerFollowers;
   private final Backend watchtowers;
 
   Backends(Environment env, Topology topology) {
-    this.env = env;
-    this.tunnel = new Tunnel(env);
+    this.loop = env.loop();
+    this.calls = new Calls(env, this::onNotice);
     List<NodeId> pool = topology.listNames(NodeId.Role.WATCHTOWER);
-    self = add("this gateway", List.of(env.network().getLocalNode()), Backend.Timing.LONG);
-    ledger = add("the ledger", List.of(NodeId.LEDGER), Backend.Timing.LONG);
-    ledgerHead = add("the ledger", List.of(NodeId.LEDGER), Backend.Timing.BRIEF);
-    ledgerFollowers = add("the watchtowers", pool, Backend.Timing.ANY_NODE);
-    watchtowers = add("the watchtowers", pool, Backend.Timing.LONG);
-    for (int zone = 0; zone < topology.zoneWatchtowers().size(); zone++) {
-      Backend replicas = add("zone " + zone, NodeId.listReplicas(zone), Backend.Timing.ZONE);
-      List<NodeId> own = topology.getWatchtowers(zone);
-      zones.add(
-          new Zone(
-              replicas,
-              new ZoneSession(env, zone, replicas),
-              add("the watchtowers of zone " + zone, own, Backend.Timing.WATCHTOWERS),
-              own.stream()
-                  .map(node -> add(node.toString(), List.of(node), Backend.Timing.WATCHTOWERS))
-                  .toList()));
-    }
-    env.network()
-        .subscribe(
-            SubscriptionTopics.NOTICES,
-            (sender, notice) -> {
-              if (sender.role() == NodeId.Role.ZONE && sender.zone() < zones.size()) {
-                getZone(sender.zone()).session.onNotice(sender, notice);
-              }
-            });
-    env.loop()
-        .scheduleRepeating(
-            TICK_PERIOD,
-            () -> {
-              zones.forEach(zone -> zone.session.onTick());
-              all.forEach(Backend::onTick);
-            });
+    ledger = add("the ledger", List.of(NodeId.LEDGER), 0, Backend.Timing.LONG);
+    ledgerHead = add("the ledger", List.of(NodeId.LEDGER), 0, Backend.Timing.BRIEF);
+    ledgerFollowers = add("the watchtowers", pool, 0, Backend.Timing.ANY_NODE);
+    watchtowers = add("the watchtowers", pool, 0, Backend.Timing.LONG);
+    Map<Integer, Zone> zonesByIndex = new TreeMap<>();
+    topology.listGroups().forEach(group -> addGroup(topology, group, zonesByIndex));
+    zones = List.copyOf(zonesByIndex.values());
+    loop.scheduleRepeating(
+        TICK_PERIOD,
+        () -> {
+          sessions.forEach(GroupSession::onTick);
+          all.forEach(Backend::onTick);
+        });
   }
 
   Zone getZone(int zone) {
@@ -81,8 +69,8 @@ final class Backends {
     return zones;
   }
 
-  Backend getSelf() {
-    return self;
+  int countSubscribers() {
+    return sessions.stream().mapToInt(GroupSession::countSubscribers).sum();
   }
 
   Backend getLedger() {
@@ -102,8 +90,37 @@ final class Backends {
     return watchtowers;
   }
 
-  private Backend add(String name, List<NodeId> nodes, Backend.Timing timing) {
-    Backend backend = new Backend(name, env.loop(), tunnel, nodes, timing);
+  private void addGroup(Topology topology, List<Integer> group, Map<Integer, Zone> zonesByIndex) {
+    List<NodeId> nodes = NodeId.listReplicas(group.getFirst());
+    Map<Integer, ZoneLeader> leaders = new TreeMap<>();
+    GroupSession session = new GroupSession(loop, calls.getOutbox(), nodes, leaders);
+    sessions.add(session);
+    for (int zone : group) {
+      Backend replicas = add("zone " + zone, nodes, zone, Backend.Timing.ZONE);
+      ZoneLeader leader = new ZoneLeader(replicas);
+      leaders.put(zone, leader);
+      List<NodeId> own = topology.getWatchtowers(zone);
+      zonesByIndex.put(
+          zone,
+          new Zone(
+              replicas,
+              leader,
+              session,
+              add("the watchtowers of zone " + zone, own, 0, Backend.Timing.WATCHTOWERS),
+              own.stream()
+                  .map(node -> add(node.toString(), List.of(node), 0, Backend.Timing.WATCHTOWERS))
+                  .toList()));
+    }
+  }
+
+  private void onNotice(NodeId sender, GatewayTopics.Notice notice) {
+    if (sender.role() == NodeId.Role.ZONE && sender.zone() < zones.size()) {
+      getZone(sender.zone()).session.onNotice(sender, notice);
+    }
+  }
+
+  private Backend add(String name, List<NodeId> nodes, int zone, Backend.Timing timing) {
+    Backend backend = new Backend(name, loop, calls, nodes, zone, timing);
     all.add(backend);
     return backend;
   }

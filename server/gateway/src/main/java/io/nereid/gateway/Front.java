@@ -1,91 +1,111 @@
 package io.nereid.gateway;
 
 import io.nereid.peer.api.ChainName;
+import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
-import io.nereid.peer.gateway.SubscriptionTopics;
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.Mailbox;
-import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import java.lang.classfile.Label;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
  * The link between one event loop that serves clients and the core loop, which owns the peer
- * connections. Call it on the former, where its callbacks run too.
+ * connections and may be the same. Call it on the former, where its callbacks run too.
  */
 final class Front {
-  private final CoreQueue toCore;
+  private final EventLoop loop;
+  private final Router coreRouter;
+  private final Mailbox<Runnable> toCore;
   private final Mailbox<Runnable> fromCore;
 
-  Front(EventLoop loop, EventLoop coreLoop, CoreQueue toCore) {
-    this.toCore = toCore;
+  Front(EventLoop loop, EventLoop coreLoop, Router coreRouter) {
+    this.loop = loop;
+    this.coreRouter = coreRouter;
+    this.toCore = new Mailbox<>(loop, coreLoop, Runnable::run);
     this.fromCore = new Mailbox<>(coreLoop, loop, Runnable::run);
   }
 
-  /** Sends {@code request} to the backend that {@code selector} returns on the core loop. */
-  void send(Supplier<Backend> selector, HttpRequest request, ResponseListener listener) {
-    ResponseListener relay =
-        new ResponseListener() {
-          @Override
-          public void onPart(TunnelTopics.ResponsePart part) {
-            fromCore.post(() -> deliverPart(listener, part));
-          }
-
-          @Override
-          public void onFailure(ApiError error) {
-            fromCore.post(() -> listener.onFailure(error));
-          }
-        };
-    toCore.post(() -> selector.get().send(request, relay));
+  EventLoop getLoop() {
+    return loop;
   }
 
-  /** A response that cannot be converted fails its request only. */
-  private static void deliverPart(ResponseListener listener, TunnelTopics.ResponsePart part) {
+  /** Runs {@code operation} at {@code backend}, and replies its encoded result. */
+  <A> void call(Backend backend, Operation<A, ?> operation, A arguments, Reply<Bytes> reply) {
+    Bytes encoded = new Bytes(operation.argumentCodec().encode(arguments));
+    Reply<Bytes> relay =
+        new Reply<>() {
+          @Override
+          public void addLabel(Label label) {
+            fromCore.post(() -> reply.addLabel(label));
+          }
+
+          @Override
+          public void setTrace(PaymentTrace trace) {
+            fromCore.post(() -> reply.setTrace(trace));
+          }
+
+          @Override
+          public void succeed(Bytes result) {
+            fromCore.post(() -> deliverResult(operation, result, reply));
+          }
+
+          @Override
+          public void fail(ApiError error) {
+            fromCore.post(() -> reply.fail(error));
+          }
+        };
+    toCore.post(() -> backend.call(operation, encoded, relay));
+  }
+
+  /** Like {@link #call}, with a decoded result. */
+  <A, R> void fetch(Backend backend, Operation<A, R> operation, A arguments, Reply<R> reply) {
+    call(
+        backend,
+        operation,
+        arguments,
+        reply.continueWith(result -> reply.succeed(operation.decodeResult(result))));
+  }
+
+  /** A result that cannot be used fails its request only. */
+  private static void deliverResult(Operation<?, ?> operation, Bytes result, Reply<Bytes> reply) {
     try {
-      listener.onPart(part);
+      reply.succeed(result);
     } catch (RuntimeException e) {
-      LoggerFactory.getLogger(Front.class).error("Cannot pass on a node's response", e);
-      listener.onFailure(Router.INTERNAL_ERROR);
+      LoggerFactory.getLogger(Front.class)
+          .error("Cannot use a result of operation {}", operation.id(), e);
+      reply.fail(Router.INTERNAL_ERROR);
     }
   }
 
-  /** Like {@link #send}, for a response in one part. An error response fails {@code reply}. */
-  void fetch(
-      Supplier<Backend> selector, HttpRequest request, Reply<TunnelTopics.ResponsePart> reply) {
-    send(
-        selector,
-        request,
-        new ResponseListener() {
-          @Override
-          public void onPart(TunnelTopics.ResponsePart part) {
-            if (part.status() == 200) {
-              reply.succeed(part);
-            } else {
-              reply.fail(Backend.decodeError(part));
-            }
-          }
-
-          @Override
-          public void onFailure(ApiError error) {
-            reply.fail(error);
+  /** Answers {@code exchange} with a route that describes this gateway. */
+  void serveAtCore(HttpExchange exchange) {
+    HttpExchange relay = new RelayedExchange(exchange, fromCore);
+    toCore.post(
+        () -> {
+          if (!coreRouter.dispatchGuarded(relay)) {
+            Responses.sendError(relay, Router.INTERNAL_ERROR);
           }
         });
   }
 
   /** Passes a chain's events to {@code listener}, until the result is cancelled. */
   Cancellable subscribe(
-      ZoneSession session,
+      GroupSession session,
       ReadAuthorization token,
       ChainName chain,
-      Consumer<SubscriptionTopics.Event> listener) {
-    ZoneSession.Subscriber subscriber =
-        new ZoneSession.Subscriber(
+      Consumer<GatewayTopics.Event> listener) {
+    GroupSession.Subscriber subscriber =
+        new GroupSession.Subscriber(
             token, chain, event -> fromCore.post(() -> listener.accept(event)));
     toCore.post(() -> session.subscribe(subscriber));
     return () -> toCore.post(() -> session.unsubscribe(subscriber));

@@ -42,7 +42,7 @@ public final class GatewayNode {
   private final GatewayOptions options;
   private final Backends backends;
   private final LedgerProbe ledgerProbe;
-  private final CoreQueue coreQueue;
+
   private final RateLimiter<InetAddress> clientLimiter;
   private final RateLimiter<Address> readLimiter;
   private final BooleanSupplier isWarm;
@@ -58,7 +58,7 @@ public final class GatewayNode {
     this.options = options;
     this.backends = new Backends(env, topology);
     this.ledgerProbe = new LedgerProbe(backends.getLedgerHead());
-    this.coreQueue = new CoreQueue(env.loop());
+
     this.clientLimiter =
         new RateLimiter<>(
             env.loop(), options.clientRequestsPerSecond(), GatewayNode::computeClientKey);
@@ -101,8 +101,8 @@ public final class GatewayNode {
 
   /** Serves the API for the clients of {@code loop}, on the paths that {@code router} lacks. */
   public void addFront(EventLoop loop, Router router) {
-    Front front = new Front(loop, env.loop(), coreQueue);
-    Router api = new GatewayApi(loop, front, backends, readLimiter, networkId).createRouter();
+    Front front = new Front(loop, env.loop(), env.router());
+    Router api = new GatewayApi(front, backends, readLimiter, networkId).createRouter();
     router.setFallback(
         (exchange, _) -> {
           admit(exchange);
@@ -163,7 +163,7 @@ public final class GatewayNode {
         zones.size() - zonesWithoutLeader.size(),
         zonesWithoutLeader,
         ledgerProbe.isLedgerSilent(),
-        zones.stream().mapToInt(zone -> zone.session().countSubscribers()).sum());
+        backends.countSubscribers());
   }
 
   /** A gateway stays ready without a zone, since exits and the other zones still need it. */

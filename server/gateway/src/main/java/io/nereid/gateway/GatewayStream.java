@@ -1,17 +1,13 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.api.BinaryRead;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
+import io.nereid.peer.api.JsonTranscoder;
 import io.nereid.peer.api.Reply;
-import io.nereid.peer.gateway.SubscriptionTopics.Event;
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.gateway.GatewayTopics.Event;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.BatchFormat;
-import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
@@ -19,15 +15,13 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** A client's stream, fed by a subscription at its zone's leader. Owned by the client's loop. */
 final class GatewayStream implements ChainStream.Source {
   private final Front front;
+  private final HistoryRoutes history;
   private final Backends.Zone zone;
   private final ChainName chain;
   private final ReadAuthorization token;
@@ -39,12 +33,14 @@ final class GatewayStream implements ChainStream.Source {
       ChainStream.Context context,
       HttpExchange exchange,
       Front front,
+      HistoryRoutes history,
       Backends.Zone zone,
       ChainName chain,
       long from,
-      ReadAuthorization token,
-      long now) {
+      ReadAuthorization token) {
     this.front = front;
+    this.history = history;
+    long now = front.getLoop().currentTimeMillis();
     this.zone = zone;
     this.chain = chain;
     this.token = token;
@@ -59,8 +55,8 @@ final class GatewayStream implements ChainStream.Source {
     return Duration.ofMillis(expiry > now ? Math.min(expiry - now, maxMillis) : maxMillis);
   }
 
-  void start(EventLoop loop) {
-    scheduleStartTimeout(loop);
+  void start() {
+    scheduleStartTimeout(front.getLoop());
     subscription = front.subscribe(zone.session(), token, chain, this::onEvent);
   }
 
@@ -69,7 +65,7 @@ final class GatewayStream implements ChainStream.Source {
    * would cost a handshake each, every few seconds, while the CPUs are needed for the recovery.
    */
   private void scheduleStartTimeout(EventLoop loop) {
-    boolean isZoneAwaited = zone.session().isStarting();
+    boolean isZoneAwaited = zone.leader().isStarting();
     startTimer =
         loop.schedule(
             Backend.Timing.ZONE.timeout(),
@@ -96,27 +92,7 @@ final class GatewayStream implements ChainStream.Source {
 
   @Override
   public void readPage(long from, int limit, Reply<List<?>> reply) {
-    HttpRequest request =
-        new HttpRequest(
-            "GET",
-            "/v1/channels/" + token.request().channel() + "/" + chain.getPathSegment(),
-            new TreeMap<>(Map.of("from", Long.toString(from), "limit", Integer.toString(limit))),
-            new TreeMap<>(
-                Map.of("authorization", token.toHeader(), "accept", BatchFormat.CONTENT_TYPE)),
-            Bytes.EMPTY);
-    front.fetch(
-        zone::replicas,
-        request,
-        reply.continueWith(
-            part -> {
-              if (Reply.Label.FINALITY_UNKNOWN.isIn(TunnelTopics.Field.toMap(part.headers()))) {
-                reply.addLabel(Reply.Label.FINALITY_UNKNOWN);
-              }
-              reply.succeed(
-                  chain == ChainName.STATES
-                      ? BinaryRead.decode(StatePage.class, part.body()).states()
-                      : BinaryRead.decode(CreditPage.class, part.body()).credits());
-            }));
+    history.readRecords(token, chain, from, limit, reply);
   }
 
   /** A pushed credit is still in its binary form. */
@@ -129,7 +105,7 @@ final class GatewayStream implements ChainStream.Source {
 
   @Override
   public boolean isCurrent() {
-    return zone.session().isCurrent();
+    return zone.leader().isCurrent();
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.api.LedgerOperations;
+import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpRequest;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  * that every zone is down, the check passes: a load balancer must keep the gateways, since exits
  * need them. Owned by the core loop.
  */
-final class IsolationCheck implements ResponseListener {
+final class IsolationCheck implements Reply<Bytes> {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final HttpRequest HEAD_REQUEST = HttpRequest.ofGet("/v1/ledger/head");
 
   /** A running zone files its books every 5 ledger blocks. */
   private static final int MAX_BOOKS_AGE_BLOCKS = 15;
@@ -51,12 +50,12 @@ final class IsolationCheck implements ResponseListener {
   }
 
   @Override
-  public void onPart(TunnelTopics.ResponsePart part) {
+  public void succeed(Bytes result) {
     LedgerHead head;
     try {
-      head = Json.decode(part.body().array(), LedgerHead.class);
+      head = LedgerOperations.READ_HEAD.decodeResult(result);
     } catch (MalformedException _) {
-      // An error's body counts as silence.
+      // A head that this release cannot read counts as silence.
       return;
     }
     ledgerNanos = loop.nanoTime();
@@ -67,13 +66,13 @@ final class IsolationCheck implements ResponseListener {
   }
 
   @Override
-  public void onFailure(ApiError error) {}
+  public void fail(ApiError error) {}
 
   private void onTick() {
     if (backends.listZones().stream().anyMatch(zone -> zone.replicas().hasLeader())) {
       reset();
     } else {
-      backends.getLedgerHead().send(HEAD_REQUEST, this);
+      backends.getLedgerHead().call(LedgerOperations.READ_HEAD, Bytes.EMPTY, this);
     }
   }
 

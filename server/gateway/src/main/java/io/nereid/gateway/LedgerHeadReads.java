@@ -1,9 +1,10 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.api.LedgerOperations;
+import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.HttpRequest;
+import io.nereid.protocol.codec.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,14 +13,13 @@ import java.util.List;
  * slow, which would otherwise overload the ledger too. A client gets the answer to a request that
  * started after its own, so nothing is cached. Owned by the clients' loop.
  */
-final class LedgerHeadReads implements ResponseListener {
-  private static final HttpRequest REQUEST = HttpRequest.ofGet("/v1/ledger/head");
+final class LedgerHeadReads implements Reply<Bytes> {
 
   private final Front front;
   private final Backends backends;
   private final boolean acceptsStale;
-  private List<Relay> served = List.of();
-  private List<Relay> waiting = new ArrayList<>();
+  private List<Reply<Bytes>> served = List.of();
+  private List<Reply<Bytes>> waiting = new ArrayList<>();
   private boolean hasLedgerFailed;
 
   /** If {@code acceptsStale}, a watchtower answers for a silent ledger. */
@@ -29,27 +29,27 @@ final class LedgerHeadReads implements ResponseListener {
     this.backends = backends;
   }
 
-  void serve(HttpExchange exchange) {
-    waiting.add(new Relay(exchange));
+  void read(Reply<Bytes> reply) {
+    waiting.add(reply);
     if (served.isEmpty()) {
       startNextRequest();
     }
   }
 
   @Override
-  public void onPart(TunnelTopics.ResponsePart part) {
-    served.forEach(relay -> relay.onPart(part));
+  public void succeed(Bytes head) {
+    served.forEach(reply -> reply.succeed(head));
     startNextRequest();
   }
 
   @Override
-  public void onFailure(ApiError error) {
+  public void fail(ApiError error) {
     if (hasLedgerFailed || !acceptsStale) {
-      served.forEach(relay -> relay.onFailure(error));
+      served.forEach(reply -> reply.fail(error));
       startNextRequest();
     } else {
       hasLedgerFailed = true;
-      front.send(backends::getLedgerFollowers, REQUEST, this);
+      requestHead(backends.getLedgerFollowers());
     }
   }
 
@@ -58,7 +58,11 @@ final class LedgerHeadReads implements ResponseListener {
     waiting = new ArrayList<>();
     hasLedgerFailed = false;
     if (!served.isEmpty()) {
-      front.send(backends::getLedgerHead, REQUEST, this);
+      requestHead(backends.getLedgerHead());
     }
+  }
+
+  private void requestHead(Backend source) {
+    front.call(source, LedgerOperations.READ_HEAD, new Operation.NoArguments(), this);
   }
 }

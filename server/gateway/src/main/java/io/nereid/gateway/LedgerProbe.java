@@ -1,14 +1,14 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.api.LedgerOperations;
+import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.runtime.http.HttpRequest;
+import io.nereid.protocol.codec.Bytes;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Tests the route to the ledger, which exits and deposits need. Owned by the core loop. */
-final class LedgerProbe implements ResponseListener {
-  private static final HttpRequest REQUEST = HttpRequest.ofGet("/v1/status");
+final class LedgerProbe implements Reply<Bytes> {
 
   private final Backend ledger;
   private final List<Runnable> callbacks = new ArrayList<>();
@@ -27,18 +27,18 @@ final class LedgerProbe implements ResponseListener {
   void probeLedger(Runnable callback) {
     callbacks.add(callback);
     if (callbacks.size() == 1) {
-      ledger.send(REQUEST, this);
+      ledger.call(LedgerOperations.READ_STATUS, Bytes.EMPTY, this);
     }
   }
 
   @Override
-  public void onPart(TunnelTopics.ResponsePart part) {
+  public void succeed(Bytes status) {
     completeProbe(false);
   }
 
   @Override
-  public void onFailure(ApiError error) {
-    completeProbe(true);
+  public void fail(ApiError error) {
+    completeProbe(ledger.isTimeout(error));
   }
 
   private void completeProbe(boolean hasFailed) {

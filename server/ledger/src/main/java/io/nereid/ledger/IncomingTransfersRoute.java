@@ -2,17 +2,17 @@ package io.nereid.ledger;
 
 import static io.nereid.protocol.core.VerificationException.require;
 
+import io.nereid.peer.api.LedgerOperations;
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.Service;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.Countersignature;
@@ -20,12 +20,8 @@ import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Responses;
-import io.nereid.runtime.http.Router;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -40,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * revocations, so a delegate must also show the zone's signature of the credit, which no zone gives
  * to a revoked one. Owned by the event loop.
  */
-final class IncomingTransfersRoute implements Router.Handler {
+final class IncomingTransfersRoute
+    implements Service.Handler<LedgerOperations.TransfersRead, IncomingTransfer.Matches> {
   private static final Logger LOG = LoggerFactory.getLogger(IncomingTransfersRoute.class);
   private static final int MAX_OPEN_READS = 32;
   private static final int RETRY_MILLIS = 100;
@@ -60,62 +57,50 @@ final class IncomingTransfersRoute implements Router.Handler {
   }
 
   @Override
-  public void handle(HttpExchange exchange, List<String> path) {
+  public void handle(LedgerOperations.TransfersRead query, Reply<IncomingTransfer.Matches> reply) {
     if (openReadCount >= MAX_OPEN_READS) {
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.OVERLOADED, "too many reads are in progress", RETRY_MILLIS));
     }
-    Address payee = Address.parse(path.getFirst());
+    Address payee = query.read().channel();
     LedgerHead head = headSource.get();
-    ReadAuthorization token =
-        ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
+    ReadAuthorization token = query.read().token();
     token.requireScope(head.signedHeader().header().networkId(), payee, loop.currentTimeMillis());
-    Map<String, String> query = exchange.getRequest().query();
+
     List<Long> positions = findPositions(payee, query);
-    CreditProof proof = token.delegation() == null ? null : parseProof(query);
+    CreditProof proof = token.delegation() == null ? null : requireProof(query);
 
     openReadCount++;
     CompletableFuture<Runnable> response = new CompletableFuture<>();
     loop.runBlocking(
-        () -> response.complete(prepareResponse(exchange, head, token, proof, positions)),
+        () -> response.complete(prepareResponse(reply, head, token, proof, positions)),
         () -> {
           openReadCount--;
           response.join().run();
         });
   }
 
-  private List<Long> findPositions(Address payee, Map<String, String> query) {
-    String id = query.get("id");
-    String reference = query.get("reference");
-    String receiptIndex = query.get("receipts_from");
-    if (Stream.of(id, reference, receiptIndex).filter(Objects::nonNull).count() != 1) {
-      throw new MalformedException(
-          "the query needs exactly one of id, reference and receipts_from");
-    } else if (id != null) {
-      return store.findById(Hash.parse(id));
-    } else if (reference != null) {
-      return store.findByReference(payee, reference);
+  private List<Long> findPositions(Address payee, LedgerOperations.TransfersRead query) {
+    if (query.id() != null) {
+      return store.findById(query.id());
+    } else if (query.reference() != null) {
+      return store.findByReference(payee, query.reference());
     }
-    return store.findReceipts(
-        payee,
-        Ranges.parse("receipts_from", Objects.requireNonNull(receiptIndex), 0, Integer.MAX_VALUE));
+    return store.findReceipts(payee, Objects.requireNonNull(query.receiptsFrom()));
   }
 
-  private static CreditProof parseProof(Map<String, String> query) {
-    String id = query.get("id");
-    String credit = query.get("credit");
-    if (id == null || credit == null) {
+  private static CreditProof requireProof(LedgerOperations.TransfersRead query) {
+    if (query.id() == null || query.credit() == null) {
       throw new ApiException(
           ErrorCode.UNAUTHORIZED, "the token has a delegation, so the query needs id and credit");
     }
-    return new CreditProof(
-        Hash.parse(id), Codec.of(Countersignature.class).decode(Bytes.parse(credit).array()));
+    return new CreditProof(query.id(), query.credit());
   }
 
   /** Blocks, and returns the step that remains for the event loop. */
   private Runnable prepareResponse(
-      HttpExchange exchange,
+      Reply<IncomingTransfer.Matches> reply,
       LedgerHead head,
       ReadAuthorization token,
       @Nullable CreditProof proof,
@@ -140,15 +125,13 @@ final class IncomingTransfersRoute implements Router.Handler {
               .flatMap(entry -> Stream.ofNullable(entry.transfer()))
               .filter(transfer -> transfer.terms().recipient().equals(payee))
               .toList();
-      return () -> Responses.sendJson(exchange, new IncomingTransfer.Matches(transfers, receipts));
+      return () -> reply.succeed(new IncomingTransfer.Matches(transfers, receipts));
     } catch (VerificationException e) {
-      return () ->
-          Responses.sendError(exchange, ApiError.of(ErrorCode.UNAUTHORIZED, "" + e.getMessage()));
+      return () -> reply.fail(ApiError.of(ErrorCode.UNAUTHORIZED, "" + e.getMessage()));
     } catch (UncheckedIOException | MalformedException e) {
       LOG.error("A transfer at one of {} is unreadable: {}", positions, e.getMessage());
       return () ->
-          Responses.sendError(
-              exchange,
+          reply.fail(
               ApiError.ofRetryable(
                   ErrorCode.UNAVAILABLE,
                   "the transfer is unreadable on the ledger's disk",

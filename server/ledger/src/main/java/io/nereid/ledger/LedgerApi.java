@@ -1,18 +1,22 @@
 package io.nereid.ledger;
 
 import io.nereid.ledger.contract.ContractReader;
+import io.nereid.peer.api.JsonReply;
+import io.nereid.peer.api.LedgerOperations;
+import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.Service;
+import io.nereid.peer.gateway.GatewayEndpoint;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ClaimBatchFormat;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.api.ExitPage;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
-import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -23,28 +27,22 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ledger's HTTP API. All but a transfer's terms is public, and each claim is its own authority.
  */
 final class LedgerApi {
-  /** The largest claim in JSON, of 64 receipts with the longest paths and references, is less. */
-  private static final int MAX_CLAIM_BYTES = 1 << 20;
-
-  private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_OPEN_PAGES = 8;
   private static final int OVERLOAD_RETRY_MILLIS = 100;
 
   private final EventLoop loop;
   private final Router router;
+  private final Service service;
   private final Genesis genesis;
   private final Chain chain;
   private final ContractReader reader;
@@ -54,6 +52,7 @@ final class LedgerApi {
   LedgerApi(Environment environment, Genesis genesis, Topology topology, Chain chain) {
     this.loop = environment.loop();
     this.router = environment.router();
+    this.service = GatewayEndpoint.startService(environment);
     this.genesis = genesis;
     this.chain = chain;
     this.reader = chain.createReader();
@@ -61,137 +60,129 @@ final class LedgerApi {
   }
 
   void start() {
-    router.addRoute("POST", "/v1/claims", (exchange, _) -> submitClaim(exchange));
-    router.addRoute("POST", "/v1/claims/batch", (exchange, _) -> submitBatch(exchange));
-    router.addRoute("GET", "/v1/ledger/blocks", (exchange, _) -> sendBlocks(exchange));
-    router.addRoute(
-        "GET",
-        "/v1/incoming-transfers/{address}",
+    service.add(LedgerOperations.SUBMIT_CLAIM, this::submitClaim);
+    service.add(LedgerOperations.SUBMIT_CLAIMS, this::submitBatch);
+    service.setAdmission(LedgerOperations.SUBMIT_CLAIM, this::admitClaims);
+    service.setAdmission(LedgerOperations.SUBMIT_CLAIMS, this::admitClaims);
+    service.addEncoded(LedgerOperations.READ_BLOCKS, this::readBlocks);
+    service.add(
+        LedgerOperations.READ_INCOMING_TRANSFERS,
         new IncomingTransfersRoute(loop, chain.getTransfers(), this::requireHead));
-    addRead("/v1/genesis", (_, _) -> genesis);
-    addRead("/v1/ledger/head", (_, _) -> requireHead());
-    addRead("/v1/status", (_, _) -> getStatus());
-    addRead("/v1/ready", (_, _) -> getStatus());
-    addRead("/v1/accounts/{key}", (_, path) -> reader.getAccount(PublicKey.parse(path.getFirst())));
+    addRead(LedgerOperations.READ_GENESIS, _ -> genesis);
+    addRead(LedgerOperations.READ_HEAD, _ -> requireHead());
+    addRead(LedgerOperations.READ_STATUS, _ -> getStatus());
+    addRead(LedgerOperations.READ_ACCOUNT, reader::getAccount);
     addRead(
-        "/v1/deposits/{id}", (request, path) -> findDeposit(Hash.parse(path.getFirst()), request));
+        LedgerOperations.READ_DEPOSIT,
+        read -> requireFound(findDeposit(read), "deposit " + read.id()));
     addRead(
-        "/v1/withdrawals/{zone}/{link_sequence}",
-        (_, path) ->
-            reader.findWithdrawal(
-                parseZone(path), Ranges.parse("link_sequence", path.get(1), 1, Long.MAX_VALUE)));
-    addRead("/v1/exits/{address}", (_, path) -> findExit(Address.parse(path.getFirst())));
-    addRead("/v1/zones/{zone}/cursors", (_, path) -> reader.getCursors(parseZone(path)));
+        LedgerOperations.READ_WITHDRAWAL,
+        read ->
+            requireFound(
+                reader.findWithdrawal(requireZone(read.zone()), read.linkSequence()),
+                "withdrawal " + read.linkSequence() + " of zone " + read.zone()));
     addRead(
-        "/v1/zones/{zone}/exits",
-        (request, path) ->
-            reader.listExits(parseZone(path), parseFrom(request, 0), parseLimit(request)));
-  }
-
-  /** Adds a route that answers with the result of {@code read}, or 404 if that is null. */
-  private void addRead(
-      String pathTemplate, BiFunction<HttpRequest, List<String>, @Nullable Object> read) {
+        LedgerOperations.READ_EXIT,
+        channel -> requireFound(findExit(channel), "an exit of channel " + channel));
+    addRead(LedgerOperations.READ_CURSORS, zone -> reader.getCursors(requireZone(zone)));
+    addRead(
+        LedgerOperations.READ_EXITS,
+        read ->
+            reader.listExits(requireZone(read.zone()), read.range().from(), read.range().limit()));
     router.addRoute(
         "GET",
-        pathTemplate,
-        (exchange, path) -> {
-          requireCapacity(!chain.isBacklogged());
-          Object body = read.apply(exchange.getRequest(), path);
-          if (body == null) {
-            throw new ApiException(
-                ErrorCode.NOT_FOUND, "the ledger has no record at " + exchange.getRequest().path());
-          }
-          chain.runWhenDurable(() -> Responses.sendJson(exchange, body));
-        });
+        "/v1/ready",
+        (exchange, _) -> readDurably(this::getStatus, new JsonReply<>(exchange)));
   }
 
-  private void submitClaim(HttpExchange exchange) {
-    byte[] body = admitBody(exchange);
-    if (body.length > MAX_CLAIM_BYTES) {
-      throw new ApiException(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "the body has " + body.length + " bytes, expected at most " + MAX_CLAIM_BYTES);
+  private <A, R> void addRead(Operation<A, R> operation, Function<A, R> read) {
+    service.add(operation, (arguments, reply) -> readDurably(() -> read.apply(arguments), reply));
+  }
+
+  private <R> void readDurably(Supplier<R> read, Reply<R> reply) {
+    requireCapacity(!chain.isBacklogged());
+    R result = read.get();
+    chain.runWhenDurable(() -> reply.succeed(result));
+  }
+
+  private static <T> T requireFound(@Nullable T record, String description) {
+    if (record == null) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "the ledger has no record of " + description);
     }
-    Claim claim = Json.decode(body, Claim.class);
-    intake.submit(
-        List.of(claim), false, results -> sendResult(exchange, claim, results.getFirst()));
+    return record;
   }
 
-  private void sendResult(HttpExchange exchange, Claim claim, ClaimResult result) {
+  private void submitClaim(Claim claim, Reply<ClaimResult> reply) {
+    intake.submit(List.of(claim), false, results -> sendResult(claim, results.getFirst(), reply));
+  }
+
+  private void sendResult(Claim claim, ClaimResult result, Reply<ClaimResult> reply) {
     switch (result.status()) {
-      case QUEUED, DONE, EXPIRED -> Responses.sendJson(exchange, result);
+      case QUEUED, DONE, EXPIRED -> reply.succeed(result);
       case REJECTED ->
-          Responses.sendError(
-              exchange,
+          reply.fail(
               claim instanceof Claim.Expiring
                   ? ApiError.ofFinalRejection(result.message())
                   : ApiError.of(ErrorCode.CLAIM_REJECTED, result.message()));
       case QUEUE_FULL ->
-          Responses.sendError(
-              exchange,
+          reply.fail(
               ApiError.ofRetryable(
                   ErrorCode.OVERLOADED, result.message(), genesis.blockIntervalMillis()));
     }
   }
 
-  private void submitBatch(HttpExchange exchange) {
-    List<Claim> claims = ClaimBatchFormat.CLAIMS.decode(admitBody(exchange));
+  private void submitBatch(List<Claim> claims, Reply<List<ClaimResult>> reply) {
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
-    intake.submit(claims, false, results -> sendResults(exchange, claims, results));
+    intake.submit(claims, false, results -> sendResults(claims, results, reply));
   }
 
-  private void sendResults(HttpExchange exchange, List<Claim> claims, List<ClaimResult> results) {
+  private void sendResults(
+      List<Claim> claims, List<ClaimResult> results, Reply<List<ClaimResult>> reply) {
     // The first release's TypeScript SDK sends each plain deposit as a batch, and would report the
     // result REJECTED as final. It takes outcome_known only from an error response.
     if (claims.size() == 1
         && claims.getFirst() instanceof Claim.Deposit deposit
         && results.getFirst().status() == ClaimResult.Status.REJECTED) {
-      sendResult(exchange, deposit, results.getFirst());
+      sendResult(deposit, results.getFirst(), reply.continueWith(_ -> reply.succeed(results)));
     } else {
-      exchange.respond(
-          200,
-          Map.of("content-type", BatchFormat.CONTENT_TYPE),
-          ClaimBatchFormat.RESULTS.encode(results));
+      reply.succeed(results);
     }
   }
 
-  /** Sheds overload before it costs any parsing. */
-  private byte[] admitBody(HttpExchange exchange) {
+  private boolean admitClaims(Reply<?> reply) {
     requireCapacity(intake.tryAdmit());
-    return exchange.getRequest().body().array();
+    return true;
   }
 
-  private void sendBlocks(HttpExchange exchange) {
-    HttpRequest request = exchange.getRequest();
-    long fromHeight = parseFrom(request, 1);
+  private void readBlocks(LedgerOperations.Range range, Reply<Bytes> reply) {
+    long fromHeight = Ranges.require("from", range.from(), 1, Long.MAX_VALUE);
     requireCapacity(openPageCount < MAX_OPEN_PAGES);
     long height = chain.getHeight();
     requireCapacity(
         chain.tryReadBlocks(
             fromHeight,
-            parseLimit(request),
+            range.limit(),
             blocks -> {
               if (blocks.isEmpty() && fromHeight <= height) {
-                Responses.sendError(
-                    exchange,
+                reply.fail(
                     ApiError.ofRetryable(
                         ErrorCode.UNAVAILABLE,
                         "block " + fromHeight + " is unreadable on the ledger's disk",
                         genesis.blockIntervalMillis()));
               } else {
-                sendPage(exchange, new LedgerBlockPage(blocks, chain.getHeight()));
+                sendPage(new LedgerBlockPage(blocks, chain.getHeight()), reply);
               }
             }));
   }
 
   /** A page has megabytes, so encoding it on the event loop would delay the next block. */
-  private void sendPage(HttpExchange exchange, LedgerBlockPage page) {
+  private void sendPage(LedgerBlockPage page, Reply<Bytes> reply) {
     openPageCount++;
     loop.compute(
-        () -> Json.encode(page),
+        () -> LedgerOperations.READ_BLOCKS.encodeResult(page),
         body -> {
           openPageCount--;
-          exchange.respond(200, Map.of("content-type", "application/json"), body);
+          reply.succeed(body);
         });
   }
 
@@ -203,12 +194,11 @@ final class LedgerApi {
   /**
    * Only a client that names the account gets a queued deposit, which others would take as made.
    */
-  private @Nullable DepositView findDeposit(Hash id, HttpRequest request) {
-    String account = request.query().get("queued_by");
+  private @Nullable DepositView findDeposit(LedgerOperations.DepositRead read) {
+    Hash id = read.id();
+    PublicKey account = read.queuedBy();
     DepositView included = reader.findDeposit(id);
-    return included == null
-            && account != null
-            && chain.getQueue().hasDeposit(PublicKey.parse(account), id)
+    return included == null && account != null && chain.getQueue().hasDeposit(account, id)
         ? new DepositView(id, 0)
         : included;
   }
@@ -243,21 +233,7 @@ final class LedgerApi {
     }
   }
 
-  private int parseZone(List<String> path) {
-    return (int) Ranges.parse("zone", path.getFirst(), 0, reader.getZoneCount() - 1);
-  }
-
-  private static long parseFrom(HttpRequest request, long first) {
-    return Ranges.parse(
-        "from", request.query().getOrDefault("from", "" + first), first, Long.MAX_VALUE);
-  }
-
-  private static int parseLimit(HttpRequest request) {
-    return (int)
-        Ranges.parse(
-            "limit",
-            request.query().getOrDefault("limit", "" + DEFAULT_PAGE_SIZE),
-            1,
-            ExitPage.MAX_EXITS);
+  private int requireZone(int zone) {
+    return (int) Ranges.require("zone", zone, 0, reader.getZoneCount() - 1);
   }
 }

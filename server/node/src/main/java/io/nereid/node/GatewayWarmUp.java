@@ -1,6 +1,6 @@
 package io.nereid.node;
 
-import io.nereid.gateway.JsonTranscoder;
+import io.nereid.peer.api.JsonTranscoder;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;

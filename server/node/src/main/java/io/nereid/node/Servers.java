@@ -2,7 +2,6 @@ package io.nereid.node;
 
 import io.nereid.ledger.LedgerNode;
 import io.nereid.node.config.NodeDirectory;
-import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.replication.ServerLatency;
@@ -30,7 +29,7 @@ final class Servers {
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
     NodeDirectory.Settings settings = config.readSettings();
-    TunnelEndpoint.start(environment);
+
     return switch (environment.network().getLocalNode().role()) {
       case LEDGER -> {
         LedgerNode.start(

@@ -1,6 +1,5 @@
 package io.nereid.zone;
 
-import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -93,7 +92,7 @@ public final class GroupNode {
   private void serveZone(ZoneContext context, ZoneKeys keys) {
     int zone = context.getZone();
     Environment env = context.env();
-    TunnelEndpoint.start(env);
+
     new ZoneApi(context, () -> findReplica(zone)).addRoutes();
     KeyApi.addRoute(env.router(), zone, keys);
     env.metrics()

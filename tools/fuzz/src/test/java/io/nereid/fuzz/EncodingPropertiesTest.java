@@ -3,16 +3,18 @@ package io.nereid.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.nereid.gateway.JsonTranscoder;
+import io.nereid.peer.api.JsonTranscoder;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.evidence.TitleProof;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -80,6 +82,8 @@ class EncodingPropertiesTest {
         StatePage.class,
         CreditPage.class,
         ChannelEvidence.class,
+        TitleProof.class,
+        IncomingDebits.class,
         Outcome.class
       })
   void gatewayTranscodesBinaryToTheSameJson(Class<Object> type) {

@@ -3,7 +3,6 @@ package io.nereid.harness;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
-import io.nereid.peer.gateway.TunnelEndpoint;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.SupportAgents;
@@ -197,7 +196,7 @@ public final class SimulatedCluster {
           process -> {
             Environment env =
                 node.name().role() == NodeId.Role.GATEWAY ? createGatewayCore(process) : process;
-            TunnelEndpoint.start(env);
+
             Topology installed = installedTopologies.getOrDefault(node.name(), topology);
             switch (node.name().role()) {
               case GATEWAY ->

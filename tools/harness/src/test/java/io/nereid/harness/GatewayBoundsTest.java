@@ -3,13 +3,19 @@ package io.nereid.harness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.api.LedgerOperations;
+import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.Service;
+import io.nereid.peer.gateway.GatewayEndpoint;
+import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.Environment;
-import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +34,8 @@ class GatewayBoundsTest extends GatewayFixture {
   /** The size of the title list of 250,000 channels. */
   private static final int TITLE_LIST_BYTES = 43_000_000;
 
+  private static final HttpRequest GENESIS_READ = HttpRequest.ofGet("/v1/genesis");
+
   @Test
   void deliversABurstOfCreditsToTheMostStreamsThatAChainMayHave() {
     List<CreditStream> streams = openStreams(GATEWAY, merchant, 256);
@@ -44,34 +52,35 @@ class GatewayBoundsTest extends GatewayFixture {
 
   @Test
   void passesOnAResponseThatExceedsAPeerMessage() {
-    byte[] body = addLargeRoute();
+    byte[] body = serveLargeResult();
 
-    HttpResponse response = cluster.fetch(GATEWAY, HttpRequest.ofGet("/v1/large"));
+    HttpResponse response = cluster.fetch(GATEWAY, GENESIS_READ);
 
     assertThat(Arrays.mismatch(response.body().array(), body)).isEqualTo(-1);
   }
 
   @Test
   void answersAnErrorIfAPartOfALargeResponseIsLost() {
-    addLargeRoute();
+    serveLargeResult();
     simulation
         .getNetwork()
         .dropMessages(
             message ->
-                message.decode(TunnelTopics.RESPONSES).filter(it -> it.index() == 3).isPresent());
+                message.decode(GatewayTopics.RESPONSES).stream()
+                    .flatMap(responses -> responses.items().stream())
+                    .anyMatch(it -> it instanceof GatewayTopics.Part part && part.index() == 3));
 
     HttpResponse response =
-        cluster.await(cluster.send(GATEWAY, HttpRequest.ofGet("/v1/large"), Duration.ofMinutes(1)));
+        cluster.await(cluster.send(GATEWAY, GENESIS_READ, Duration.ofMinutes(1)));
 
     assertThat(response.status()).isEqualTo(ErrorCode.UNAVAILABLE.getHttpStatus());
   }
 
   @Test
   void executesASlowRequestOnce() {
-    List<HttpExchange> executions = new ArrayList<>();
-    getLedger().router().addRoute("GET", "/v1/slow", (exchange, _) -> executions.add(exchange));
-
-    var _ = cluster.send(GATEWAY, HttpRequest.ofGet("/v1/slow"), TIMEOUT);
+    List<Reply<Bytes>> executions = new ArrayList<>();
+    replaceGenesisHandler((_, reply) -> executions.add(reply));
+    var _ = cluster.send(GATEWAY, GENESIS_READ, TIMEOUT);
     simulation.runFor(Duration.ofSeconds(20));
 
     assertThat(executions).hasSize(1);
@@ -92,23 +101,24 @@ class GatewayBoundsTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {200, 400, 503})
-  void failsOnlyTheRequestWhoseResponseIsUnreadable(int status) {
-    Environment leader = simulation.getHost(cluster.waitForLeader(0)).getEnvironment();
-    Bytes body = new Bytes("{\"code\": \"of_a_newer_release\"}".getBytes(UTF_8));
-    leader
-        .network()
-        .subscribe(
-            TunnelTopics.REQUESTS,
-            (gateway, request) ->
-                leader
-                    .network()
-                    .send(
-                        gateway,
-                        TunnelTopics.RESPONSES,
-                        new TunnelTopics.ResponsePart(
-                            request.id(), 0, 0, status, List.of(), body, true)));
-
+  @ValueSource(booleans = {true, false})
+  void failsOnlyTheRequestWhoseResponseIsUnreadable(boolean isError) {
+    Network leader = simulation.getHost(cluster.waitForLeader(0)).getEnvironment().network();
+    Bytes body = new Bytes("of a newer release".getBytes(UTF_8));
+    leader.subscribe(
+        GatewayTopics.REQUESTS,
+        (gateway, requests) -> {
+          List<GatewayTopics.Response> responses = new ArrayList<>();
+          for (GatewayTopics.Request request : requests.items()) {
+            if (request instanceof GatewayTopics.Call call) {
+              responses.add(
+                  isError
+                      ? new GatewayTopics.Failure(call.id(), body)
+                      : new GatewayTopics.Result(call.id(), List.of(), null, body));
+            }
+          }
+          leader.send(gateway, GatewayTopics.RESPONSES, new GatewayTopics.Responses(responses));
+        });
     assertThat(shopper.readAt(GATEWAY, "", Map.of()).status()).isEqualTo(503);
     assertThat(merchant.readAt(GATEWAY, "", Map.of()).status()).isEqualTo(200);
   }
@@ -121,9 +131,7 @@ class GatewayBoundsTest extends GatewayFixture {
     simulation
         .getNetwork()
         .dropMessages(
-            message ->
-                message.destination().zone() == 1
-                    && message.topicId() == TunnelTopics.REQUESTS.id());
+            message -> message.destination().zone() == 1 && !listCalls(message).isEmpty());
     openStreams(GATEWAY, merchant, 40);
 
     CreditStream stream = openStreams(GATEWAY, neighbor, 1).getFirst();
@@ -133,17 +141,18 @@ class GatewayBoundsTest extends GatewayFixture {
   }
 
   /** Answers in a later task, as the route of the title list does. */
-  private byte[] addLargeRoute() {
+  private byte[] serveLargeResult() {
     byte[] body = new byte[TITLE_LIST_BYTES];
     new Random(1).nextBytes(body);
-    Environment ledger = getLedger();
-    ledger
-        .router()
-        .addRoute(
-            "GET",
-            "/v1/large",
-            (exchange, _) -> ledger.loop().execute(() -> exchange.respond(200, Map.of(), body)));
+    replaceGenesisHandler(
+        (_, reply) -> getLedger().loop().execute(() -> reply.succeed(new Bytes(body))));
     return body;
+  }
+
+  private void replaceGenesisHandler(Service.Handler<Operation.NoArguments, Bytes> handler) {
+    new GatewayEndpoint(getLedger().loop(), getLedger().network())
+        .createService(0, new Router())
+        .addEncoded(LedgerOperations.READ_GENESIS, handler);
   }
 
   private Environment getLedger() {

@@ -2,10 +2,9 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpRequest;
@@ -78,26 +77,22 @@ class GatewayFailoverTest extends GatewayFixture {
   }
 
   @Test
-  void partlyAnsweredBatchEndsWhenANewLeaderStarts() {
+  void partlyAnsweredBatchIsCompletedByTheNewLeader() {
     List<Submission> batch = shopper.signPipeline(List.of(new Account(cluster, 0, 0), merchant), 1);
     Host leader = simulation.getHost(cluster.waitForLeader(0));
     cluster.waitForLeader(1);
     simulation.runFor(Duration.ofSeconds(1));
     cluster.listWatchtowers(1).forEach(Host::pause);
-    Bytes body = new Bytes(BatchFormat.SUBMISSIONS.encode(batch));
-    CompletableFuture<HttpResponse> response =
-        cluster.send(
-            GATEWAY,
-            new HttpRequest("POST", "/v1/transfers/batch", Map.of(), Map.of(), body),
-            TIMEOUT);
+    CompletableFuture<List<Outcome>> response = shopper.sendBatch(GATEWAY, batch);
     simulation.runFor(Duration.ofMillis(200));
     assertThat(response).isNotDone();
 
     leader.crash();
+    cluster.listWatchtowers(1).forEach(Host::resume);
     simulation.runFor(Duration.ofMillis(1_500));
 
     assertThat(response).isDone();
-    assertThat(response.join().body().size()).isPositive();
+    assertThat(response.join()).hasSize(2).hasOnlyElementsOfType(Outcome.Final.class);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.nereid.harness;
 
+import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.SentMessage;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.Collections;
@@ -21,6 +23,15 @@ abstract class GatewayFixture {
           simulation, SimulatedCluster.Options.ofZones(2).withWatchtowers(6).withGateways(2));
   final Account shopper = new Account(cluster, 0, 10_000);
   final Account merchant = new Account(cluster, 1, 0);
+
+  /** Returns the calls in {@code message}, if it is from a gateway. */
+  static List<GatewayTopics.Call> listCalls(SentMessage message) {
+    return message.decode(GatewayTopics.REQUESTS).stream()
+        .flatMap(requests -> requests.items().stream())
+        .filter(GatewayTopics.Call.class::isInstance)
+        .map(GatewayTopics.Call.class::cast)
+        .toList();
+  }
 
   /** Pays 1 to {@code recipient}, {@code count} times in one batch. */
   void payInOneBatch(Account recipient, int count) {

@@ -3,7 +3,7 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.gateway.GatewayOptions;
-import io.nereid.peer.gateway.TunnelTopics;
+import io.nereid.peer.api.ZoneOperations;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
@@ -95,6 +95,18 @@ class GatewayTest {
   }
 
   @Test
+  void addsItsOwnStageToAPaymentsTrace() {
+    startCluster(1);
+
+    HttpResponse response = cluster.await(shopper.send(GATEWAY, shopper.sign(merchant, 25)));
+
+    assertThat(response.headers().get("server-timing"))
+        .startsWith("queue;dur=")
+        .contains(",gateway;dur=")
+        .doesNotContain(",gateway;dur=0.00");
+  }
+
+  @Test
   void refusesATokenThatTheOwnerDidNotSign() {
     startCluster(1);
     for (String suffix : List.of("", "/credits", "/credits/stream")) {
@@ -124,17 +136,19 @@ class GatewayTest {
     startCluster(1);
     CreditStream stream = openStream(1);
     Submission payment = shopper.sign(merchant, 25);
-    List<String> paths = new ArrayList<>();
+    List<Integer> operationIds = new ArrayList<>();
     simulation
         .getNetwork()
         .addMessageObserver(
-            message -> message.decode(TunnelTopics.REQUESTS).ifPresent(it -> paths.add(it.path())));
+            message ->
+                GatewayFixture.listCalls(message)
+                    .forEach(it -> operationIds.add(it.operationId())));
 
     submit(payment);
     simulation.runFor(Duration.ofSeconds(45));
 
     assertThat(stream.listAmounts()).containsExactly(25L);
-    assertThat(paths).containsExactly("/v1/transfers/batch");
+    assertThat(operationIds).containsExactly(ZoneOperations.SUBMIT.id());
     assertThat(stream.countKeepAlives()).isEqualTo(2);
     assertThat(stream.hasEnded).isFalse();
     simulation.runUntil(() -> stream.hasEnded, Duration.ofSeconds(16));
@@ -232,9 +246,8 @@ class GatewayTest {
         .getNetwork()
         .addMessageObserver(
             message ->
-                message
-                    .decode(TunnelTopics.REQUESTS)
-                    .ifPresent(_ -> destinations.add(message.destination())));
+                GatewayFixture.listCalls(message)
+                    .forEach(_ -> destinations.add(message.destination())));
     simulation.getHost(NodeId.LEDGER).crash();
 
     List<CompletableFuture<HttpResponse>> responses =

@@ -111,8 +111,13 @@ public final class Encoder {
 
   /** Appends {@code value} after its 4-byte length. */
   public <T> Encoder writeFramed(Codec<T> codec, T value) {
+    return writeFramed(out -> codec.write(out, value));
+  }
+
+  /** Appends the output of {@code writer} after its 4-byte length. */
+  public Encoder writeFramed(Consumer<Encoder> writer) {
     int start = writeInt(0).size;
-    codec.write(this, value);
+    writer.accept(this);
     INT.set(buffer, start - Integer.BYTES, size - start);
     return this;
   }

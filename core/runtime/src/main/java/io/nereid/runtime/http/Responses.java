@@ -12,7 +12,9 @@ public final class Responses {
   public static final ApiError TOO_MUCH_OUTPUT =
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many responses are waiting to be sent", 500);
 
-  private static final int MAX_SMALL_BODY_BYTES = 16 << 10;
+  /** A response of this size is never refused for lack of room. */
+  public static final int MAX_SMALL_BODY_BYTES = 16 << 10;
+
   private static final Map<String, String> JSON_HEADERS =
       Map.of("content-type", "application/json");
 

@@ -106,12 +106,22 @@ public final class Router {
         }
       }
       runHandler(exchange, path);
-    } catch (ApiException e) {
-      Responses.sendError(exchange, e.getError());
-    } catch (MalformedException e) {
-      Responses.sendError(
-          exchange, ApiError.of(ErrorCode.MALFORMED, String.valueOf(e.getMessage())));
+    } catch (ApiException | MalformedException e) {
+      Responses.sendError(exchange, toApiError(e, path));
     }
+  }
+
+  /**
+   * Returns the answer for {@code failure} in the handler of {@code subject}, and logs a defect.
+   */
+  public static ApiError toApiError(RuntimeException failure, String subject) {
+    if (failure instanceof ApiException refusal) {
+      return refusal.getError();
+    } else if (failure instanceof MalformedException) {
+      return ApiError.of(ErrorCode.MALFORMED, String.valueOf(failure.getMessage()));
+    }
+    LoggerFactory.getLogger(Router.class).error("The handler of {} failed", subject, failure);
+    return INTERNAL_ERROR;
   }
 
   private void runHandler(HttpExchange exchange, String path) {

@@ -2,33 +2,22 @@ package io.nereid.peer.api;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.BatchFormat;
-import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.StatePage;
-import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Ranges;
-import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Responses;
-import io.nereid.runtime.http.Router;
 import java.lang.classfile.Label;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The authorized read routes that zones and watchtowers share. Owned by the event loop. */
+/** The authorized reads that zones and watchtowers share. Owned by the event loop. */
 public final class ChannelReads {
   /**
    * The cost of the reads that may be open at once. A read costs 1 per token, and 1 per record from
@@ -38,136 +27,123 @@ public final class ChannelReads {
 
   private static final int RETRY_AFTER_MILLIS = 100;
 
+  private interface HistoryReader<A, R> {
+    void read(ChannelHistory source, A arguments, Reply<R> reply);
+  }
+
   private final EventLoop loop;
+  private final Service service;
   private final Hash networkId;
   private final ChannelHistory history;
   private final ReadAuthorizer authorizer;
   private int openCost;
 
-  /** Adds the routes of a channel's evidence, states and credits. */
-  public ChannelReads(Environment env, Hash networkId, ChannelHistory history) {
-    this.loop = env.loop();
+  /** Adds the operations that read a channel's evidence, states and credits. */
+  public ChannelReads(EventLoop loop, Service service, Hash networkId, ChannelHistory history) {
+    this.loop = loop;
+    this.service = service;
     this.networkId = networkId;
     this.history = history;
     this.authorizer = new ReadAuthorizer(loop, history);
-    Router router = env.router();
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}/evidence",
-        (exchange, path) -> {
-          Address channel = Address.parse(path.getFirst());
-          ChannelHistory source = selectHistory(exchange);
-          this.<ChannelEvidence>serve(
-              exchange, channel, source, reply -> source.readEvidence(channel, reply));
-        });
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}/states",
-        (exchange, path) -> {
-          PageQuery query =
-              PageQuery.parseStates(Address.parse(path.getFirst()), exchange.getRequest());
-          PaymentSearch search = PaymentSearch.parse(query, exchange.getRequest());
-          ChannelHistory source = selectHistory(exchange);
-          this.<StatePage>serve(
-              exchange, query.channel(), source, reply -> search.readStates(source, reply));
-        });
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}/credits",
-        (exchange, path) -> {
-          PageQuery query =
-              PageQuery.parseCredits(Address.parse(path.getFirst()), exchange.getRequest());
-          ChannelHistory source = selectHistory(exchange);
-          this.<CreditPage>serve(
-              exchange, query.channel(), source, reply -> source.readCredits(query, reply));
-        });
+    addHistoryRead(
+        HistoryOperations.READ_EVIDENCE,
+        read -> read,
+        (source, read, reply) -> source.readEvidence(read.read().channel(), reply));
+    addHistoryRead(
+        HistoryOperations.READ_STATES,
+        HistoryOperations.PageRead::history,
+        (source, page, reply) ->
+            new PaymentSearch(page.query(), page.isExact()).readStates(source, reply));
+    addHistoryRead(
+        HistoryOperations.READ_CREDITS,
+        HistoryOperations.PageRead::history,
+        (source, page, reply) -> source.readCredits(page.query(), reply));
   }
 
-  /** Checks the request's token for {@code channel}, runs {@code read}, and sends its result. */
-  public <T> void serve(HttpExchange exchange, Address channel, Consumer<Reply<T>> read) {
-    serve(exchange, channel, history, read);
-  }
-
-  private <T> void serve(
-      HttpExchange exchange, Address channel, ChannelHistory source, Consumer<Reply<T>> read) {
-    ReadAuthorization token = parseToken(exchange, channel);
-    serveToken(exchange, token, source, read);
+  /** Adds {@code operation}, whose {@code handler} runs once the token of its read is checked. */
+  public <A, R> void addRead(
+      Operation<A, R> operation, Function<A, ChannelRead> getRead, Service.Handler<A, R> handler) {
+    service.addEncoded(
+        operation,
+        (arguments, reply) ->
+            serve(
+                operation,
+                List.of(requireScope(getRead.apply(arguments))),
+                history,
+                result -> handler.handle(arguments, result),
+                reply));
   }
 
   /**
-   * Like {@link #serve}, for a channel of any zone. Only that zone knows its revoked delegates, so
-   * the token must be the owner's.
+   * Checks {@code read} for a channel of any zone, and runs {@code reader}. Only that zone knows
+   * its revoked delegates, so the token must be the owner's.
    */
-  public <T> void serveOwner(HttpExchange exchange, Address channel, Consumer<Reply<T>> read) {
-    ReadAuthorization token =
-        ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
-    token.requireScope(
-        networkId, channel, history.findTimeMillis().orElseGet(loop::currentTimeMillis));
-    if (token.delegation() != null) {
+  public <R> void serveOwner(
+      Operation<?, R> operation, ChannelRead read, Consumer<Reply<R>> reader, Reply<Bytes> reply) {
+    read.token().requireScope(networkId, read.channel(), getTimeMillis());
+    if (read.token().delegation() != null) {
       throw new ApiException(
           ErrorCode.UNAUTHORIZED, "the token has a delegation, expected one that the owner signed");
     }
-    serveToken(exchange, token, history, read);
+    serve(operation, List.of(read.token()), history, reader, reply);
   }
 
-  private <T> void serveToken(
-      HttpExchange exchange,
-      ReadAuthorization token,
-      ChannelHistory source,
-      Consumer<Reply<T>> read) {
-    boolean binary = BatchFormat.CONTENT_TYPE.equals(exchange.getRequest().headers().get("accept"));
-    Reply<T> reply =
-        new Response<>(
-            exchange, 1, binary, value -> binary ? BinaryRead.encode(value) : Json.encode(value));
-    authorizer.verify(
-        List.of(token),
-        reply.continueWith(
-            _ -> read.accept(RevocationGuard.wrapReply(source, List.of(token), reply))));
+  /** Adds {@link ZoneOperations#READ_CHANNELS}. */
+  public void addBatchRead(Service.Handler<List<Address>, List<ChannelView>> handler) {
+    service.addEncoded(
+        ZoneOperations.READ_CHANNELS,
+        (tokens, reply) -> {
+          ZoneOperations.requireTokenCount(tokens)
+              .forEach(token -> requireScope(new ChannelRead(token.request().channel(), token)));
+          List<Address> channels = tokens.stream().map(token -> token.request().channel()).toList();
+          serve(
+              ZoneOperations.READ_CHANNELS,
+              tokens,
+              history,
+              result -> handler.handle(channels, result),
+              reply);
+        });
   }
 
-  /** Like {@link #serve}, for the tokens in the body of {@code POST /v1/channels/batch}. */
-  public void serveBatch(
-      HttpExchange exchange, BiConsumer<List<Address>, Reply<List<ChannelView>>> read) {
-    List<ReadAuthorization> tokens = BatchFormat.READS.decode(exchange.getRequest().body().array());
-    Ranges.require("token count", tokens.size(), 1, BatchFormat.MAX_ITEMS);
-    tokens.forEach(token -> requireScope(token, token.request().channel()));
-    List<Address> channels = tokens.stream().map(token -> token.request().channel()).toList();
-    Reply<List<ChannelView>> reply =
-        new Response<>(exchange, tokens.size(), true, BatchFormat.CHANNELS::encode);
+  /** Checks the token of {@code read}, then runs {@code onAuthorized} or fails {@code reply}. */
+  public void authorize(ChannelRead read, Reply<?> reply, Runnable onAuthorized) {
+    List<ReadAuthorization> tokens = List.of(requireScope(read));
+    Reply<Boolean> response =
+        new Response<>(reply.continueWith(_ -> onAuthorized.run()), 1, _ -> Bytes.EMPTY);
     authorizer.verify(
         tokens,
-        reply.continueWith(
-            _ -> read.accept(channels, RevocationGuard.wrapReply(history, tokens, reply))));
+        response.continueWith(RevocationGuard.wrapReply(history, tokens, response)::succeed));
   }
 
-  /**
-   * Checks the request's token for {@code channel}, then lets {@code handler} write the response.
-   */
-  public void authorize(
-      HttpExchange exchange, Address channel, Consumer<ReadAuthorization> handler) {
-    ReadAuthorization token = parseToken(exchange, channel);
-    Response<Object> response = new Response<>(exchange, 1, false, Json::encode);
-    Reply<Boolean> onAuthorized =
-        response.continueWith(
-            _ -> {
-              response.close();
-              handler.accept(token);
-            });
+  private <A, R> void addHistoryRead(
+      Operation<A, R> operation,
+      Function<A, HistoryOperations.HistoryRead> getRead,
+      HistoryReader<A, R> reader) {
+    service.addEncoded(
+        operation,
+        (arguments, reply) -> {
+          HistoryOperations.HistoryRead read = getRead.apply(arguments);
+          ChannelHistory source = read.acceptsStale() ? history.allowStaleReads() : history;
+          serve(
+              operation,
+              List.of(requireScope(read.read())),
+              source,
+              result -> reader.read(source, arguments, result),
+              reply);
+        });
+  }
+
+  private <R> void serve(
+      Operation<?, R> operation,
+      List<ReadAuthorization> tokens,
+      ChannelHistory source,
+      Consumer<Reply<R>> reader,
+      Reply<Bytes> reply) {
+    Reply<R> response = new Response<>(reply, tokens.size(), operation::encodeResult);
     authorizer.verify(
-        List.of(token),
+        tokens,
         response.continueWith(
-            RevocationGuard.wrapReply(history, List.of(token), onAuthorized)::succeed));
-  }
-
-  private ChannelHistory selectHistory(HttpExchange exchange) {
-    String consistency = exchange.getRequest().query().getOrDefault("consistency", "current");
-    return switch (consistency) {
-      case "current" -> history;
-      case "stale" -> history.allowStaleReads();
-      default ->
-          throw new MalformedException(
-              "consistency is '" + consistency + "', expected current or stale");
-    };
+            _ -> reader.accept(RevocationGuard.wrapReply(source, tokens, response))));
   }
 
   private static int countRecords(@Nullable Object value) {
@@ -176,43 +152,38 @@ public final class ChannelReads {
         : value instanceof CreditPage credits ? credits.credits().size() : 0;
   }
 
-  private ReadAuthorization parseToken(HttpExchange exchange, Address channel) {
-    ReadAuthorization token =
-        ReadAuthorization.fromHeader(exchange.getRequest().headers().get("authorization"));
-    requireScope(token, channel);
-    return token;
+  private ReadAuthorization requireScope(ChannelRead read) {
+    history.requireServing(read.channel());
+    read.token().requireScope(networkId, read.channel(), getTimeMillis());
+    return read.token();
   }
 
-  private void requireScope(ReadAuthorization token, Address channel) {
-    history.requireServing(channel);
-    token.requireScope(
-        networkId, channel, history.findTimeMillis().orElseGet(loop::currentTimeMillis));
+  private long getTimeMillis() {
+    return history.findTimeMillis().orElseGet(loop::currentTimeMillis);
   }
 
   /** Holds a share of {@link #MAX_OPEN_COST} until it is sent. */
   private final class Response<T> implements Reply<T> {
-    private final HttpExchange exchange;
-    private final Map<String, String> headers = new TreeMap<>();
-    private final Function<T, byte[]> encoder;
+    private final Reply<Bytes> target;
+    private final Function<T, Bytes> encoder;
     private int cost;
     private boolean completed;
 
-    Response(HttpExchange exchange, int cost, boolean binary, Function<T, byte[]> encoder) {
+    Response(Reply<Bytes> target, int cost, Function<T, Bytes> encoder) {
       if (openCost + cost > MAX_OPEN_COST) {
         throw new ApiException(
             ApiError.ofRetryable(
                 ErrorCode.OVERLOADED, "too many reads are in progress", RETRY_AFTER_MILLIS));
       }
       openCost += cost;
-      this.exchange = exchange;
+      this.target = target;
       this.cost = cost;
-      headers.put("content-type", binary ? BatchFormat.CONTENT_TYPE : "application/json");
       this.encoder = encoder;
     }
 
     @Override
     public void addLabel(Label label) {
-      label.addTo(headers);
+      target.addLabel(label);
     }
 
     @Override
@@ -221,22 +192,22 @@ public final class ChannelReads {
         return;
       }
       completed = true;
-      if (!exchange.isOpen()) {
+      if (!target.isAwaited()) {
         close();
         return;
       }
       cost += countRecords(value);
       openCost += countRecords(value);
-      if (value instanceof ChannelView) {
-        sendBody(encoder.apply(value)); // Cheaper than the two hand-offs to a worker.
+      if (value instanceof ChannelView || value instanceof Boolean) {
+        sendResult(encoder.apply(value)); // Cheaper than the two hand-offs to a worker.
       } else {
-        loop.compute(() -> encoder.apply(value), this::sendBody);
+        loop.compute(() -> encoder.apply(value), this::sendResult);
       }
     }
 
-    private void sendBody(byte[] body) {
+    private void sendResult(Bytes result) {
       close();
-      exchange.respond(200, headers, body);
+      target.succeed(result);
     }
 
     @Override
@@ -244,11 +215,11 @@ public final class ChannelReads {
       if (!completed) {
         completed = true;
         close();
-        Responses.sendError(exchange, error);
+        target.fail(error);
       }
     }
 
-    void close() {
+    private void close() {
       openCost -= cost;
     }
   }

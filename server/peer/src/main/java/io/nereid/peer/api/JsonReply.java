@@ -21,11 +21,6 @@ public record JsonReply<T>(HttpExchange exchange, Map<String, String> headers) i
   }
 
   @Override
-  public void setTrace(PaymentTrace trace) {
-    headers.put(PaymentTrace.HEADER_NAME, trace.formatHeader());
-  }
-
-  @Override
   public void succeed(T value) {
     exchange.respond(200, headers, Json.encode(Objects.requireNonNull(value)));
   }

@@ -5,8 +5,6 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.runtime.http.Responses;
-import io.nereid.runtime.http.Router;
 
 /** {@code GET /v1/ledger/head} on a node that follows the ledger. */
 public final class LedgerHeadRoute {
@@ -14,11 +12,10 @@ public final class LedgerHeadRoute {
 
   private LedgerHeadRoute() {}
 
-  public static void add(Router router, LedgerClient ledger) {
-    router.addRoute(
-        "GET",
-        "/v1/ledger/head",
-        (exchange, _) -> {
+  public static void add(Service service, LedgerClient ledger) {
+    service.add(
+        LedgerOperations.READ_HEAD,
+        (_, reply) -> {
           LedgerHead head = ledger.getHead();
           if (head == null) {
             throw new ApiException(
@@ -27,7 +24,7 @@ public final class LedgerHeadRoute {
                     "this node has seen no ledger block yet",
                     RETRY_AFTER_MILLIS));
           }
-          Responses.sendJson(exchange, head);
+          reply.succeed(head);
         });
   }
 }

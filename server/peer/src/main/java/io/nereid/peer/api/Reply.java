@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 
 /** The pending answer to a client. Only the first call has an effect. */
 public interface Reply<T> {
-  /** A qualification of an answer, which a response header reports. */
+  /** A qualification of an answer, which a response header reports. Append-only. */
   enum Label {
     /** Final transfers may be missing. */
     STALE("nereid-consistency", "stale"),
@@ -24,10 +24,6 @@ public interface Reply<T> {
     public void addTo(Map<String, String> headers) {
       headers.put(headerName, headerValue);
     }
-
-    public boolean isIn(Map<String, String> headers) {
-      return headerValue.equals(headers.get(headerName));
-    }
   }
 
   /** Qualifies the value that follows. A batch has its label in advance. */
@@ -35,6 +31,11 @@ public interface Reply<T> {
 
   /** Gives the stages of the submission whose outcome follows. */
   default void setTrace(PaymentTrace trace) {}
+
+  /** Returns false if nobody waits for the answer any more, so that its work can be dropped. */
+  default boolean isAwaited() {
+    return true;
+  }
 
   void succeed(T value);
 
@@ -47,6 +48,16 @@ public interface Reply<T> {
       @Override
       public void addLabel(Label label) {
         outer.addLabel(label);
+      }
+
+      @Override
+      public boolean isAwaited() {
+        return outer.isAwaited();
+      }
+
+      @Override
+      public void setTrace(PaymentTrace trace) {
+        outer.setTrace(trace);
       }
 
       @Override

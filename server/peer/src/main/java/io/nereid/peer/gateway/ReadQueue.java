@@ -1,14 +1,12 @@
 package io.nereid.peer.gateway;
 
+import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Responses;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Consumer;
 
 /**
  * Gives the gateways' reads a time budget for each turn of the event loop, as the HTTP server does
@@ -25,21 +23,21 @@ final class ReadQueue {
   private static final ApiError OVERLOADED =
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many reads are waiting", 500);
 
-  private record Read(HttpExchange exchange, long arrivalTime) {}
+  private record Read(Runnable task, Reply<?> reply, long arrivalTime) {}
 
   private final EventLoop loop;
-  private final Consumer<HttpExchange> handler;
+
   private final Deque<Read> waiting = new ArrayDeque<>();
   private long spentNanos;
   private boolean isTurnScheduled;
 
-  ReadQueue(EventLoop loop, Consumer<HttpExchange> handler) {
+  ReadQueue(EventLoop loop) {
     this.loop = loop;
-    this.handler = handler;
   }
 
-  void add(HttpExchange exchange) {
-    waiting.add(new Read(exchange, loop.nanoTime()));
+  /** Runs {@code task}, or fails {@code reply} if it has waited too long. */
+  void add(Runnable task, Reply<?> reply) {
+    waiting.add(new Read(task, reply, loop.nanoTime()));
     runReads(MIN_BUDGET_NANOS);
   }
 
@@ -48,9 +46,9 @@ final class ReadQueue {
       Read read = waiting.remove();
       long startTime = loop.nanoTime();
       if (startTime - read.arrivalTime > MAX_WAIT_NANOS) {
-        Responses.sendError(read.exchange, OVERLOADED);
+        read.reply.fail(OVERLOADED);
       } else {
-        handler.accept(read.exchange);
+        read.task.run();
       }
       spentNanos += loop.nanoTime() - startTime;
     }

@@ -1,22 +1,19 @@
 package io.nereid.watchtower.api;
 
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.Service;
+import io.nereid.peer.api.WatchtowerOperations;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.core.Genesis;
-import io.nereid.protocol.core.Ranges;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Responses;
-import io.nereid.runtime.http.Router;
 import io.nereid.watchtower.history.read.ZoneArchive;
-import java.util.List;
 
 /**
  * {@code GET /v1/zones/{zone}/hashes/{height}}, with which the operator compares the watchtowers'
  * chains. It omits the signature, since the block may be unreleased.
  */
-final class BlockHashRoute implements Router.Handler {
+final class BlockHashRoute implements Service.Handler<WatchtowerOperations.BlockHashRead, BlockId> {
   private final ArchiveHistory history;
 
   BlockHashRoute(ArchiveHistory history) {
@@ -24,10 +21,9 @@ final class BlockHashRoute implements Router.Handler {
   }
 
   @Override
-  public void handle(HttpExchange exchange, List<String> path) {
-    int zone = (int) Ranges.parse("zone", path.get(0), 0, Genesis.MAX_ZONES - 1);
-    long height = Ranges.parse("height", path.get(1), 1, Long.MAX_VALUE);
-    ZoneArchive archive = history.getArchive(zone);
+  public void handle(WatchtowerOperations.BlockHashRead read, Reply<BlockId> reply) {
+    long height = read.height();
+    ZoneArchive archive = history.getArchive(read.zone());
     long storedHeight = archive.getStatus().stored().height();
     if (height > storedHeight) {
       throw new ApiException(
@@ -37,11 +33,10 @@ final class BlockHashRoute implements Router.Handler {
         height,
         signed -> {
           if (signed == null) {
-            Responses.sendError(
-                exchange,
+            reply.fail(
                 ApiError.of(ErrorCode.UNAVAILABLE, "block " + height + " cannot be read now"));
           } else {
-            Responses.sendJson(exchange, BlockId.of(signed.header()));
+            reply.succeed(BlockId.of(signed.header()));
           }
         });
   }

@@ -1,28 +1,24 @@
 package io.nereid.watchtower.api;
 
-import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.Service;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Revocation;
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Router;
 import io.nereid.watchtower.history.endpoint.SealedRevocations;
 import io.nereid.watchtower.history.read.ZoneHistory;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /** {@code POST /v1/revocations} for a sealed zone. Owned by the event loop. */
-final class RevocationRoute implements Router.Handler {
+final class RevocationRoute implements Service.Handler<Revocation, Revocation> {
   /** Bounds the syncs that one owner causes. */
   private static final int INTERVAL_MILLIS = 100;
 
@@ -46,8 +42,7 @@ final class RevocationRoute implements Router.Handler {
   }
 
   @Override
-  public void handle(HttpExchange exchange, List<String> path) {
-    Revocation revocation = Json.decode(exchange.getRequest().body().array(), Revocation.class);
+  public void handle(Revocation revocation, Reply<Revocation> reply) {
     Address channel = revocation.terms().channel();
     if (!revocation.terms().networkId().equals(networkId)) {
       throw new ApiException(revocation.terms().toNetworkError(networkId));
@@ -59,7 +54,7 @@ final class RevocationRoute implements Router.Handler {
     }
     history.requireServing(channel);
     SealedRevocations revocations = history.getReader(channel.zone()).getRevocations();
-    Reply<Revocation> reply = new JsonReply<>(exchange);
+
     history.<Admission>readStale(
         channel.zone(),
         channel,

@@ -1,6 +1,5 @@
 package io.nereid.watchtower.api;
 
-import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
@@ -36,7 +35,6 @@ final class StatusRoutes {
         "GET", "/v1/status", (exchange, _) -> Responses.sendJson(exchange, getStatus()));
     router.addRoute(
         "GET", "/v1/ready", (exchange, _) -> Responses.sendJson(exchange, getStatusIfReady()));
-    LedgerHeadRoute.add(router, ledger);
   }
 
   private WatchtowerStatus getStatusIfReady() {

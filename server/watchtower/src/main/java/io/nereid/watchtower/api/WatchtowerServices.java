@@ -1,6 +1,11 @@
 package io.nereid.watchtower.api;
 
 import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.api.LedgerHeadRoute;
+import io.nereid.peer.api.Service;
+import io.nereid.peer.api.WatchtowerOperations;
+import io.nereid.peer.api.ZoneOperations;
+import io.nereid.peer.gateway.GatewayEndpoint;
 import io.nereid.peer.ledger.DeliveryResolver;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.FinalityResolver;
@@ -42,7 +47,9 @@ public final class WatchtowerServices {
                 duties,
                 genesis.computeNetworkId(),
                 credentials.toSigningKey()));
-    env.router().addRoute("GET", "/v1/audit", new AuditRoute(env.loop(), audit));
+    Service service = GatewayEndpoint.startService(env);
+    service.addEncoded(WatchtowerOperations.READ_AUDIT, new AuditRoute(env.loop(), audit));
+    LedgerHeadRoute.add(service, ledger);
     new StatusRoutes(env, ledger, archives, duties).addRoutes();
     ArchiveHistory history =
         new ArchiveHistory(
@@ -51,18 +58,13 @@ public final class WatchtowerServices {
             store.getWatchtowers(),
             new FinalityResolver(store.getWatchtowers(), new DeliveryResolver(ledger)::resolvePage),
             false);
-    ChannelReads reads = new ChannelReads(env, genesis.computeNetworkId(), history);
-    env.router()
-        .addRoute(
-            "GET",
-            "/v1/channels/{address}/incoming-debits",
-            new IncomingDebitsRoute(reads, history));
-    env.router()
-        .addRoute(
-            "POST",
-            "/v1/revocations",
-            new RevocationRoute(env.loop(), genesis.computeNetworkId(), history));
-    env.router().addRoute("GET", "/v1/zones/{zone}/hashes/{height}", new BlockHashRoute(history));
+    ChannelReads reads = new ChannelReads(env.loop(), service, genesis.computeNetworkId(), history);
+    service.addEncoded(
+        WatchtowerOperations.READ_INCOMING_DEBITS, new IncomingDebitsRoute(reads, history));
+    service.add(
+        ZoneOperations.REVOKE_DELEGATE,
+        new RevocationRoute(env.loop(), genesis.computeNetworkId(), history));
+    service.add(WatchtowerOperations.READ_BLOCK_HASH, new BlockHashRoute(history));
     env.router()
         .addRoute(
             "POST",

@@ -1,6 +1,5 @@
 package io.nereid.zone.api;
 
-import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReplicaStatus;
@@ -45,7 +44,7 @@ final class StatusApi {
           }
           Responses.sendJson(exchange, status);
         });
-    LedgerHeadRoute.add(router, context.ledger());
+
     addGauge(
         "nereid_zone_serving",
         "1 if this replica leads and serves clients.",

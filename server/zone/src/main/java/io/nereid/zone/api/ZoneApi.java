@@ -1,16 +1,19 @@
 package io.nereid.zone.api;
 
+import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.ChannelHistory;
+import io.nereid.peer.api.ChannelRead;
 import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.api.JsonReply;
+import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
-import io.nereid.peer.gateway.SubscriptionTopics;
+import io.nereid.peer.api.Service;
+import io.nereid.peer.api.ZoneOperations;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
@@ -21,25 +24,19 @@ import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.TitleList;
-import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.replica.Replica;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,73 +60,41 @@ public final class ZoneApi implements ChannelHistory {
 
   public void addRoutes() {
     Router router = context.env().router();
-    router.addRoute("POST", "/v1/transfers/batch", (exchange, _) -> submitBatch(exchange));
-    router.addRoute("POST", "/v1/transfers", (exchange, _) -> submit(exchange));
-    router.addRoute("POST", "/v1/revocations", (exchange, _) -> revokeDelegate(exchange));
+    Service service = context.gateways().getEndpoint().createService(context.getZone(), router);
+    router.addRoute("POST", BatchResponse.PATH, (exchange, _) -> submitBatch(exchange));
+    service.add(ZoneOperations.SUBMIT, this::submit);
+    service.setAdmission(ZoneOperations.SUBMIT, reply -> requireLeader().checkCapacity(reply));
+    service.add(ZoneOperations.REVOKE_DELEGATE, this::revokeDelegate);
+    LedgerHeadRoute.add(service, context.ledger());
     ChannelReads reads =
-        new ChannelReads(context.env(), context.genesis().computeNetworkId(), this);
-    router.addRoute(
-        "POST",
-        "/v1/channels/batch",
-        (exchange, _) -> reads.serveBatch(exchange, this::readChannels));
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}",
-        (exchange, path) -> {
-          Address channel = Address.parse(path.getFirst());
-          reads.<ChannelView>serve(
-              exchange,
-              channel,
-              reply ->
-                  readChannels(
-                      List.of(channel),
-                      reply.continueWith(views -> reply.succeed(views.getFirst()))));
-        });
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}/title-proof",
-        (exchange, path) -> {
-          Address channel = Address.parse(path.getFirst());
-          reads.<TitleProof>serve(
-              exchange,
-              channel,
-              reply ->
-                  withLeader(reply, leader -> leader.getReads().readTitleProof(channel, reply)));
-        });
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}/title-list",
-        (exchange, path) -> {
-          Address channel = Address.parse(path.getFirst());
-          if (!channel.key().equals(context.genesis().operatorKey())) {
+        new ChannelReads(context.env().loop(), service, context.genesis().computeNetworkId(), this);
+    reads.addBatchRead(this::readChannels);
+    reads.addRead(
+        ZoneOperations.READ_CHANNEL,
+        read -> read,
+        (read, reply) ->
+            readChannels(
+                List.of(read.channel()),
+                reply.continueWith(views -> reply.succeed(views.getFirst()))));
+    reads.addRead(
+        ZoneOperations.READ_TITLE_PROOF,
+        read -> read,
+        (read, reply) ->
+            withLeader(reply, leader -> leader.getReads().readTitleProof(read.channel(), reply)));
+    reads.addRead(ZoneOperations.READ_OUTCOME, ZoneOperations.OutcomeRead::read, this::readOutcome);
+    service.addEncoded(
+        ZoneOperations.READ_TITLE_LIST,
+        (read, reply) -> {
+          if (!read.channel().key().equals(context.genesis().operatorKey())) {
             throw new MalformedException(
-                "address is " + channel + ", expected that of the operator's key");
+                "address is " + read.channel() + ", expected that of the operator's key");
           }
-          reads.authorize(exchange, channel, _ -> sendTitleList(exchange));
-        });
-    router.addRoute(
-        "GET",
-        "/v1/channels/{address}/transfers/{id}",
-        (exchange, path) -> {
-          Address channel = Address.parse(path.getFirst());
-          Hash id = Hash.parse(path.getLast());
-          long sequence =
-              PageQuery.parsePositive(exchange.getRequest(), "sequence", 0, StatePage.MAX_SEQUENCE);
-          if (sequence == 0) {
-            throw new MalformedException("the query parameter sequence is missing");
-          }
-          reads.<Outcome>serve(
-              exchange,
-              channel,
-              reply ->
-                  withLeader(
-                      reply,
-                      leader -> leader.getReads().readOutcome(channel, sequence, id, reply)));
+          reads.authorize(read, reply, () -> sendTitleList(reply));
         });
     for (ChainName chain : ChainName.values()) {
       addStreamRoute(reads, chain);
     }
-    context.env().network().subscribe(SubscriptionTopics.UPDATES, this::onGatewayUpdate);
+
     new StatusApi(context, currentReplica).addRoutes();
     registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
     registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
@@ -137,10 +102,9 @@ public final class ZoneApi implements ChannelHistory {
   }
 
   /** A list takes tens of megabytes, so one is built at a time. */
-  private void sendTitleList(HttpExchange exchange) {
+  private void sendTitleList(Reply<Bytes> target) {
     if (isListingTitles) {
-      Responses.sendError(
-          exchange,
+      target.fail(
           ApiError.ofRetryable(ErrorCode.OVERLOADED, "another title list is in progress", 1_000));
       return;
     }
@@ -153,17 +117,17 @@ public final class ZoneApi implements ChannelHistory {
                 .env()
                 .loop()
                 .compute(
-                    () -> Json.encode(list.get()),
+                    () -> ZoneOperations.READ_TITLE_LIST.encodeResult(list.get()),
                     body -> {
                       isListingTitles = false;
-                      exchange.respond(200, Map.of("content-type", "application/json"), body);
+                      target.succeed(body);
                     });
           }
 
           @Override
           public void fail(ApiError error) {
             isListingTitles = false;
-            Responses.sendError(exchange, error);
+            target.fail(error);
           }
         };
     withLeader(reply, leader -> leader.getReads().readTitleList(reply));
@@ -240,24 +204,22 @@ public final class ZoneApi implements ChannelHistory {
     withLeader(reply, leader -> leader.getReads().readRevocation(terms, reply));
   }
 
-  private void revokeDelegate(HttpExchange exchange) {
-    Revocation revocation = Json.decode(exchange.getRequest().body().array(), Revocation.class);
+  private void revokeDelegate(Revocation revocation, Reply<Revocation> reply) {
     requireServing(revocation.terms().channel());
-    requireLeader().revokeDelegate(revocation, new JsonReply<>(exchange));
+    requireLeader().revokeDelegate(revocation, reply);
+  }
+
+  private void readOutcome(ZoneOperations.OutcomeRead query, Reply<Outcome> reply) {
+    withLeader(
+        reply,
+        leader ->
+            leader
+                .getReads()
+                .readOutcome(query.read().channel(), query.sequence(), query.transferId(), reply));
   }
 
   private void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
     withLeader(reply, leader -> leader.getReads().readChannels(channels, reply));
-  }
-
-  private void onGatewayUpdate(NodeId sender, SubscriptionTopics.Update update) {
-    if (sender.role() == NodeId.Role.GATEWAY) {
-      context.gateways().add(sender);
-      Leader leader = findLeader();
-      if (leader != null) {
-        leader.onGatewayUpdate(sender, update);
-      }
-    }
   }
 
   private @Nullable Leader findLeader() {
@@ -276,39 +238,26 @@ public final class ZoneApi implements ChannelHistory {
               PageQuery start =
                   PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
               ChainStream.reserveSlot(exchange);
-              reads.authorize(
-                  exchange,
-                  start.channel(),
-                  token ->
-                      withLeader(
-                          new JsonReply<>(exchange),
-                          leader ->
-                              new DirectStream(
-                                      streams, exchange, leader, chain, start.from(), token)
-                                  .start()));
+              ChannelRead read = ChannelRead.parse(exchange.getRequest(), path);
+              Reply<?> reply = new JsonReply<>(exchange);
+              Consumer<Leader> openStream =
+                  leader ->
+                      new DirectStream(streams, exchange, leader, chain, start.from(), read.token())
+                          .start();
+              reads.authorize(read, reply, () -> withLeader(reply, openStream));
             });
   }
 
-  private void submit(HttpExchange exchange) {
-    Leader leader = requireLeader();
-    Bytes body = exchange.takeBody();
-    if (!leader.checkCapacity(new JsonReply<>(exchange))) {
-      return;
-    }
-    leader.submit(Submission.parse(body), new JsonReply<>(exchange));
+  private void submit(Submission submission, Reply<Outcome> reply) {
+    requireLeader().submit(submission, reply);
   }
 
   private void submitBatch(HttpExchange exchange) {
     Leader leader = requireLeader();
     Bytes body = exchange.takeBody();
-    if (!leader.checkCapacity(new JsonReply<>(exchange))) {
-      return;
-    }
-    List<Submission> submissions = BatchFormat.SUBMISSIONS.decode(body.array());
-    Ranges.require("submission count", submissions.size(), 1, BatchFormat.MAX_ITEMS);
-    BatchResponse response = new BatchResponse(context.env().loop(), exchange, submissions.size());
-    for (int index = 0; index < submissions.size(); index++) {
-      leader.submit(submissions.get(index), response.createReply(index));
+    if (leader.checkCapacity(new JsonReply<>(exchange))) {
+      BatchResponse.serve(
+          context.env().loop(), exchange, body, Codec.of(Outcome.class)::write, leader::submit);
     }
   }
 

@@ -1,155 +1,175 @@
 package io.nereid.zone.leader;
 
-import io.nereid.peer.api.ChainName;
-import io.nereid.peer.api.Reply;
-import io.nereid.peer.gateway.SubscriptionTopics;
-import io.nereid.peer.gateway.SubscriptionTopics.Event;
-import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.api.Revocation;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.SignatureBatch;
-import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.peer.gateway.GatewayEndpoint;
+import io.nereid.peer.gateway.GatewayTopics;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.net.Network;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.zone.state.Channel;
-import io.nereid.zone.state.ZoneState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's side of the {@link SubscriptionTopics}. A new leader gets all of its zone's
- * subscriptions at once, so it verifies their tokens in the background, and a token at once only if
- * its channel has news. Owned by the event loop.
+ * A group replica's sessions with the gateways, while it leads any zone. A new leader gets all of
+ * the group's subscriptions at once, so it verifies their tokens in the background, and a token at
+ * once only if its channel has news. Owned by the event loop.
  */
-final class GatewaySessions {
+public final class GatewaySessions {
   private static final int MAX_TOKENS_PER_CHECK = 256;
-  private static final int NOTICES_PER_CONFIRMATION = 5;
 
   /** Frees a dead gateway's streams within the 5 s in which their clients reconnect. */
   private static final int MAX_SILENT_TICKS = 3;
 
-  private static final ApiError BAD_SIGNATURE =
-      ApiError.of(
-          ErrorCode.UNAUTHORIZED, "the token is not signed by the channel's owner or delegate");
-
-  private final ZoneContext context;
   private final EventLoop loop;
-  private final LongSupplier groupClock;
-  private final Network network;
-  private final ZoneState state;
-  private final ChannelWatchers watchers;
-  private final ZoneReads reads;
-  private final Hash networkId;
-  private final long term;
-  private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
+  private final GatewayEndpoint endpoint;
+  private final List<Integer> groupZones;
+
+  /** Those of the topology at the start, and any that have greeted since. */
+  private final Set<NodeId> gateways;
+
+  private final SequencedMap<Integer, ZoneFeed> feeds = new TreeMap<>();
+  private final Map<NodeId, GatewaySession> sessions = new LinkedHashMap<>();
 
   /** Those with news are first. */
-  private final Deque<Subscriber> unverified = new ArrayDeque<>();
+  private final Deque<GatewaySubscriber> unverified = new ArrayDeque<>();
 
-  private boolean isVerifying;
-  private boolean isConfirming;
+  private List<GatewayTopics.ZoneStatus> zoneStatuses = List.of();
+  private Cancellable timer = () -> {};
+  private long term;
   private long tickCount;
-  private long confirmedTick;
+  private boolean isVerifying;
 
-  GatewaySessions(
-      ZoneContext context,
-      EventLoop loop,
-      LongSupplier groupClock,
-      ZoneState state,
-      ChannelWatchers watchers,
-      ZoneReads reads) {
-    this.context = context;
-    this.loop = loop;
-    this.groupClock = groupClock;
-    this.network = context.env().network();
-    this.state = state;
-    this.watchers = watchers;
-    this.reads = reads;
-    this.networkId = context.genesis().computeNetworkId();
-    this.term = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-    for (NodeId gateway : context.gateways()) {
-      sessions.put(gateway, new Session(gateway, 0));
-    }
-    loop.execute(this::onTick);
-    loop.scheduleRepeating(SubscriptionTopics.NOTICE_PERIOD, this::onTick);
+  public GatewaySessions(Environment env, Topology topology) {
+    this.loop = env.loop();
+    this.endpoint = new GatewayEndpoint(loop, env.network());
+    this.groupZones = topology.getGroup(env.network().getLocalNode().zone());
+    this.gateways = new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY));
+    endpoint.setUpdateListener(this::onUpdate);
   }
 
-  void onUpdate(NodeId gateway, SubscriptionTopics.Update update) {
-    Session session = sessions.computeIfAbsent(gateway, _ -> new Session(gateway, 0));
-    if (update.equals(SubscriptionTopics.Update.GREETING)) {
-      session.sendNotice();
-      return;
-    }
-    session.updateTick = tickCount;
-    if (update.index() == 0 && session.id != update.session()) {
-      session.restart(update.session());
-    }
-    if (session.id != update.session() || session.updateCount != update.index()) {
-      return;
-    }
-    session.updateCount++;
-    for (SubscriptionTopics.Subscription subscription : update.added()) {
-      new Subscriber(session, subscription).start();
-    }
-    for (long id : update.removedIds()) {
-      Optional.ofNullable(session.subscribers.get(id)).ifPresent(Subscriber::remove);
-    }
-    verifyTokens();
+  public GatewayEndpoint getEndpoint() {
+    return endpoint;
   }
 
-  /** It confirms also without streams, since a gateway routes history reads by that. */
+  /** Announces that this replica leads the zone of {@code feed}. */
+  void startZone(ZoneFeed feed) {
+    if (feeds.isEmpty()) {
+      term = loop.getRandom().nextLong(1, Long.MAX_VALUE);
+      gateways.forEach(gateway -> startSession(gateway, 0));
+      timer = loop.scheduleRepeating(GatewayTopics.HEARTBEAT_PERIOD, this::onTick);
+    }
+    feeds.put(feed.getZone(), feed);
+    sessions.values().forEach(session -> session.startZone(feed.getZone()));
+    announceZones();
+  }
+
+  /** The zone's subscriptions wait for its next leader, here or at another replica. */
+  void stopZone(int zone) {
+    feeds.remove(zone);
+    if (feeds.isEmpty()) {
+      timer.cancel();
+      sessions.values().forEach(GatewaySession::close);
+      sessions.clear();
+      unverified.clear();
+    }
+    sessions.values().forEach(session -> session.stopZone(zone));
+    announceZones();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  boolean hasZone(int zone) {
+    return groupZones.contains(zone);
+  }
+
+  @Nullable ZoneFeed findFeed(int zone) {
+    return feeds.get(zone);
+  }
+
+  List<GatewayTopics.ZoneStatus> listZoneStatuses() {
+    return zoneStatuses;
+  }
+
+  void scheduleVerification(GatewaySubscriber subscriber) {
+    if (unverified.isEmpty()) {
+      loop.execute(this::verifyTokens);
+    }
+    if (subscriber.hasNews()) {
+      unverified.addFirst(subscriber);
+    } else {
+      unverified.addLast(subscriber);
+    }
+  }
+
+  private void onUpdate(NodeId gateway, GatewayTopics.Update update) {
+    gateways.add(gateway);
+    if (feeds.isEmpty()) {
+      return;
+    }
+    GatewaySession session = sessions.get(gateway);
+    if (session == null) {
+      session = startSession(gateway, 0);
+    }
+    if (update.equals(GatewayTopics.Update.GREETING)) {
+      session.scheduleNotice();
+      return;
+    }
+    if (update.index() == 0 && update.session() != session.getId()) {
+      session = startSession(gateway, update.session());
+      session.scheduleNotice();
+    }
+    session.applyUpdate(update);
+  }
+
+  private GatewaySession startSession(NodeId gateway, long id) {
+    GatewaySession session = new GatewaySession(this, gateway, id);
+    GatewaySession replaced = sessions.put(gateway, session);
+    if (replaced != null) {
+      replaced.close();
+    }
+    return session;
+  }
+
   private void onTick() {
-    for (Session session : sessions.values()) {
-      if (!session.subscribers.isEmpty() && tickCount - session.updateTick >= MAX_SILENT_TICKS) {
-        session.restart(0);
-      }
-      session.sendNotice();
-    }
-    tickCount++;
     if (sessions.isEmpty()) {
-      confirmedTick = tickCount;
-    } else if (!isConfirming && tickCount - confirmedTick >= NOTICES_PER_CONFIRMATION) {
-      isConfirming = true;
-      reads.confirm(this::onConfirmed);
+      return;
     }
+    List<NodeId> names = List.copyOf(sessions.keySet());
+    // One session a tick, since a scan of all would delay a round.
+    Objects.requireNonNull(sessions.get(names.get((int) (tickCount++ % names.size()))))
+        .endExpiredSubscriptions(feeds.firstEntry().getValue().getTimeMillis());
+    for (NodeId gateway : names) {
+      if (Objects.requireNonNull(sessions.get(gateway)).countSilentTick() > MAX_SILENT_TICKS) {
+        startSession(gateway, 0);
+      }
+    }
+    feeds.values().forEach(ZoneFeed::onTick);
+    announceZones();
   }
 
-  /** Also ends the expired subscriptions that a gateway has kept. */
-  private void onConfirmed() {
-    isConfirming = false;
-    confirmedTick = tickCount;
-    long now = groupClock.getAsLong();
-    for (Session session : sessions.values()) {
-      session.subscribers.values().stream()
-          .filter(subscriber -> subscriber.expiresAt < now)
-          .toList()
-          .forEach(Subscriber::checkScope);
-    }
+  private void announceZones() {
+    zoneStatuses = feeds.values().stream().map(ZoneFeed::getStatus).toList();
+    sessions.values().forEach(GatewaySession::scheduleNotice);
   }
 
   private void verifyTokens() {
-    if (isVerifying) {
-      return;
-    }
-    List<Subscriber> batch = new ArrayList<>();
-    while (!unverified.isEmpty() && batch.size() < MAX_TOKENS_PER_CHECK) {
-      Subscriber next = unverified.remove();
-      if (!next.isVerified && !next.isRemoved) {
+    List<GatewaySubscriber> batch = new ArrayList<>();
+    while (!isVerifying && !unverified.isEmpty() && batch.size() < MAX_TOKENS_PER_CHECK) {
+      GatewaySubscriber next = unverified.remove();
+      if (next.needsVerification()) {
         batch.add(next);
       }
     }
@@ -158,7 +178,7 @@ final class GatewaySessions {
     }
     isVerifying = true;
     loop.compute(
-        () -> verifySignatures(batch),
+        () -> GatewaySubscriber.verifySignatures(batch),
         valid -> {
           isVerifying = false;
           for (int i = 0; i < valid.length; i++) {
@@ -166,215 +186,5 @@ final class GatewaySessions {
           }
           verifyTokens();
         });
-  }
-
-  private static boolean[] verifySignatures(List<Subscriber> subscribers) {
-    return SignatureBatch.verifyGroups(
-        subscribers, (subscriber, batch) -> subscriber.subscription.token().addTo(batch));
-  }
-
-  private final class Session {
-    final NodeId gateway;
-    long id;
-    final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
-    NoticeQueue queue = new NoticeQueue();
-    long updateCount;
-    long noticeCount;
-    long updateTick;
-
-    Session(NodeId gateway, long id) {
-      this.gateway = gateway;
-      this.id = id;
-    }
-
-    void restart(long newId) {
-      List.copyOf(subscribers.values()).forEach(Subscriber::remove);
-      id = newId;
-      queue = new NoticeQueue();
-      updateCount = 0;
-      noticeCount = 0;
-    }
-
-    void addAdvance(long subscriptionId, long sequence, @Nullable CreditRecord credit) {
-      scheduleNotice();
-      if (credit != null && queue.hasRecordCapacity(network.getQueuedBytes(gateway))) {
-        queue.addRecord(
-            subscriptionId, sequence, new Bytes(Codec.of(CreditRecord.class).encode(credit)));
-      } else {
-        queue.addHead(subscriptionId, sequence);
-      }
-    }
-
-    void addEnd(long subscriptionId, ApiError error) {
-      scheduleNotice();
-      queue.addEnd(new Event.Ended(subscriptionId, error));
-    }
-
-    private void scheduleNotice() {
-      if (queue.isEmpty()) {
-        loop.execute(this::sendNotice);
-      }
-    }
-
-    void sendNotice() {
-      LedgerHead head = context.ledger().getHead();
-      boolean isConfirmed =
-          tickCount - confirmedTick <= 2 * NOTICES_PER_CONFIRMATION
-              && (head == null || !head.isSealed(context.getZone()));
-      for (List<Event> events : queue.takeNotices()) {
-        network.send(
-            gateway,
-            SubscriptionTopics.NOTICES,
-            new SubscriptionTopics.Notice(
-                term, id, noticeCount++, updateCount, isConfirmed, events));
-      }
-    }
-  }
-
-  private final class Subscriber implements ChannelWatchers.Watcher {
-    final Session session;
-    final SubscriptionTopics.Subscription subscription;
-    final Address channel;
-    final long expiresAt;
-
-    /** The chain's head until the subscription is authorized. Every later element is pushed. */
-    long initialHead;
-
-    boolean isWatching;
-    boolean isVerified;
-
-    /**
-     * The token is verified, and its delegate, if any, was not revoked before this subscription.
-     */
-    boolean isAuthorized;
-
-    boolean isRemoved;
-
-    Subscriber(Session session, SubscriptionTopics.Subscription subscription) {
-      this.session = session;
-      this.subscription = subscription;
-      this.channel = subscription.token().request().channel();
-      this.expiresAt = subscription.token().computeExpiry();
-    }
-
-    void start() {
-      if (session.subscribers.putIfAbsent(subscription.id(), this) != null || !checkScope()) {
-        return;
-      }
-      readInitialHead();
-      isWatching = watchers.addUnverified(channel, subscription.chain(), this);
-      if (initialHead >= subscription.nextSequence()) {
-        unverified.addFirst(this);
-      } else {
-        unverified.addLast(this);
-      }
-    }
-
-    private void readInitialHead() {
-      Channel current = state.getChannel(channel);
-      initialHead =
-          subscription.chain() == ChainName.STATES ? current.sequence() : current.creditSequence();
-    }
-
-    boolean checkScope() {
-      try {
-        Address own = new Address(context.getZone(), channel.key());
-        subscription.token().requireScope(networkId, own, groupClock.getAsLong());
-        return true;
-      } catch (ApiException e) {
-        end(e.getError());
-        return false;
-      }
-    }
-
-    void onVerified(boolean isValid) {
-      if (isVerified || isRemoved) {
-        return;
-      }
-      if (!isValid) {
-        end(BAD_SIGNATURE);
-        return;
-      }
-      if (!isWatching) {
-        readInitialHead();
-      }
-      watchers.remove(channel, subscription.chain(), this);
-      isVerified = true;
-      watchers.add(channel, subscription.chain(), this);
-      Revocation.Terms terms = getToken().toRevocationTerms();
-      if (terms == null || isRemoved) {
-        onAuthorized();
-      } else {
-        checkRevocation(terms);
-      }
-    }
-
-    private void checkRevocation(Revocation.Terms terms) {
-      reads.readRevocation(
-          terms,
-          new Reply<>() {
-            @Override
-            public void succeed(Boolean isRevoked) {
-              if (isRevoked) {
-                end(terms.toReadError());
-              } else {
-                onAuthorized();
-              }
-            }
-
-            @Override
-            public void fail(ApiError error) {
-              end(error);
-            }
-          });
-    }
-
-    private void onAuthorized() {
-      isAuthorized = true;
-      if (!isRemoved && initialHead >= subscription.nextSequence()) {
-        session.addAdvance(subscription.id(), initialHead, null);
-      }
-    }
-
-    @Override
-    public boolean isVerified() {
-      return isVerified;
-    }
-
-    @Override
-    public ReadAuthorization getToken() {
-      return subscription.token();
-    }
-
-    @Override
-    public void onAdvanced(long sequence, @Nullable CreditRecord credit) {
-      if (!isVerified) {
-        onVerified(verifySignatures(List.of(this))[0]);
-      }
-      if (!isAuthorized) {
-        initialHead = Math.max(initialHead, sequence);
-      } else if (!isRemoved && checkScope()) {
-        session.addAdvance(subscription.id(), sequence, credit);
-      }
-    }
-
-    /** At the end of the term the event is never sent, so the stream goes on with the next. */
-    @Override
-    public void onClosed(ApiError error) {
-      end(error);
-    }
-
-    void end(ApiError error) {
-      if (!isRemoved) {
-        remove();
-        session.addEnd(subscription.id(), error);
-      }
-    }
-
-    void remove() {
-      isRemoved = true;
-      session.subscribers.remove(subscription.id());
-      watchers.remove(channel, subscription.chain(), this);
-    }
   }
 }

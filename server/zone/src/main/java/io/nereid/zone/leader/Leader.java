@@ -1,7 +1,6 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.Reply;
-import io.nereid.peer.gateway.SubscriptionTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Revocation;
@@ -55,7 +54,7 @@ public final class Leader {
   private final ReadBarrier barrier;
   private final Sequencer sequencer;
   private final ZoneReads reads;
-  private final GatewaySessions gateways;
+
   private boolean uploading;
   private boolean isUploadDue;
 
@@ -135,7 +134,7 @@ public final class Leader {
             new PendingDebits(context, loop, links, recent),
             revoked,
             replies);
-    gateways = new GatewaySessions(context, loop, groupClock, state, watchers, reads);
+    context.gateways().startZone(new ZoneFeed(context, groupClock, state, watchers, reads));
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
@@ -234,10 +233,6 @@ public final class Leader {
     links.refreshDownLinks();
   }
 
-  public void onGatewayUpdate(NodeId gateway, SubscriptionTopics.Update update) {
-    gateways.onUpdate(gateway, update);
-  }
-
   /** Commit, then sign: executes the oldest proposal, which the log has just committed. */
   public void applyProposal() {
     Sequencer.Proposal proposal = sequencer.takeCommitted();
@@ -277,6 +272,7 @@ public final class Leader {
   /** Ends the term, and answers every open request with {@code error}. */
   public void stop(ApiError error) {
     loop.cancel();
+    context.gateways().stopZone(context.getZone());
     sequencer.stop();
     links.stop();
     releases.stop();

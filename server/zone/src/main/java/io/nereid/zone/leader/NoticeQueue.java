@@ -1,6 +1,6 @@
 package io.nereid.zone.leader;
 
-import io.nereid.peer.gateway.SubscriptionTopics.Event;
+import io.nereid.peer.gateway.GatewayTopics.Event;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.net.Network;
 import java.util.ArrayList;
@@ -18,7 +18,9 @@ final class NoticeQueue {
   /** Leaves the rest of the connection's queue to responses. */
   private static final int MAX_CONNECTION_BYTES = Network.MAX_QUEUED_BYTES / 2;
 
-  /** An event without a record has at most about 500 bytes, for an error. */
+  /** Of an event without a record. The longest has an error. */
+  private static final int MAX_EVENT_BYTES = 500;
+
   private static final int MAX_EVENTS_PER_NOTICE = 4_096;
 
   private final List<Event> events = new ArrayList<>();
@@ -28,8 +30,16 @@ final class NoticeQueue {
 
   private int recordBytes;
 
-  boolean isEmpty() {
-    return events.isEmpty() && heads.isEmpty();
+  /** Returns about how many bytes {@code events} take in a notice. */
+  static int countBytes(List<Event> events) {
+    int byteCount = 0;
+    for (Event event : events) {
+      byteCount +=
+          event instanceof Event.Advanced advanced && advanced.credit() != null
+              ? advanced.credit().size()
+              : MAX_EVENT_BYTES;
+    }
+    return byteCount;
   }
 
   /** Returns whether a record fits, if {@code connectionBytes} already wait for the gateway. */

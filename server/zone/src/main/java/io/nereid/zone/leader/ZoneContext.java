@@ -7,14 +7,12 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * What every part of a zone's replica shares for the life of its process.
  *
  * @param peerLeaders by a group's first zone, the replica that last sent a link update. Followers
  *     keep it too
- * @param gateways those of the topology at the start, and any that have greeted since
  */
 public record ZoneContext(
     Environment env,
@@ -26,7 +24,7 @@ public record ZoneContext(
     WatchtowerClient watchtowers,
     ZoneMetrics metrics,
     Map<Integer, NodeId> peerLeaders,
-    Set<NodeId> gateways,
+    GatewaySessions gateways,
     RouteMonitor routes) {
   public int getZone() {
     return env.network().getLocalNode().zone();

@@ -10,6 +10,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.LabeledMetrics;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.leader.GatewaySessions;
 import io.nereid.zone.leader.RegistryStore;
 import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
@@ -17,10 +18,8 @@ import io.nereid.zone.leader.ZoneMetrics;
 import io.nereid.zone.leader.ZoneOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** What the zones of a group replica share for the life of its process. */
@@ -46,7 +45,7 @@ public record GroupContext(
     LedgerClient ledger = new LedgerClient(env, genesis);
     RegistryStore registryStore = new RegistryStore(env, genesis);
     Map<Integer, NodeId> peerLeaders = new HashMap<>();
-    Set<NodeId> gateways = new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY));
+    GatewaySessions gateways = new GatewaySessions(env, topology);
     ReleaseJournal journal = new ReleaseJournal(env, genesis.computeNetworkId(), topology);
     RouteMonitor routes = new RouteMonitor(env, topology);
     List<ZoneContext> contexts = new ArrayList<>();

@@ -1,4 +1,4 @@
-package io.nereid.gateway;
+package io.nereid.peer.api;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;

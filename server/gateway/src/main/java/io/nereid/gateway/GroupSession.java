@@ -1,12 +1,11 @@
 package io.nereid.gateway;
 
 import io.nereid.peer.api.ChainName;
-import io.nereid.peer.gateway.SubscriptionTopics;
-import io.nereid.peer.gateway.SubscriptionTopics.Event;
+import io.nereid.peer.gateway.GatewayTopics;
+import io.nereid.peer.gateway.GatewayTopics.Event;
+import io.nereid.peer.gateway.Outbox;
 import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,14 +19,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows one zone's leader, and keeps this gateway's subscriptions there. Its subscribers notice
+ * Follows one group's leader, and keeps this gateway's subscriptions there. Its subscribers notice
  * neither a lost message nor a new leader. Owned by the core loop.
  */
-final class ZoneSession {
+final class GroupSession {
   private static final int MAX_SUBSCRIPTIONS_PER_UPDATE = 4_096;
 
+  /** With a delegation. */
+  private static final int MAX_SUBSCRIPTION_BYTES = 400;
+
+  private static final long HEARTBEAT_NANOS = GatewayTopics.HEARTBEAT_PERIOD.toNanos();
+
   /** After this long without a notice, or without an acknowledgement, a message was lost. */
-  private static final long SILENCE_NANOS = SubscriptionTopics.NOTICE_PERIOD.toNanos() * 5 / 2;
+  private static final long SILENCE_NANOS = HEARTBEAT_NANOS * 5 / 2;
 
   /** A held stream is answered within 8 s more, before its client gives up. */
   private static final Duration MAX_START_TIME = Duration.ofSeconds(32);
@@ -50,24 +54,21 @@ final class ZoneSession {
   }
 
   private final EventLoop loop;
-  private final Network network;
+  private final Outbox<GatewayTopics.Request> outbox;
   private final List<NodeId> replicas;
-  private final Backend backend;
+  private final Map<Integer, ZoneLeader> zones;
   private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
   private final Set<Subscriber> unsent = new LinkedHashSet<>();
   private List<Long> removedIds = new ArrayList<>();
   private long subscriberCount;
-  private boolean isFlushScheduled;
-
+  private boolean isUpdateScheduled;
   private @Nullable NodeId leader;
   private long term;
   private long previousTerm;
   private long noticeTime;
-  private long nextGreetingTime;
-
+  private long nextHeartbeatTime;
   private long session;
   private long updateCount;
-  private long updateTime;
   private long noticeCount;
 
   /** The leader must acknowledge this many updates soon after {@link #expectedSince}. */
@@ -75,28 +76,17 @@ final class ZoneSession {
 
   private long expectedSince;
 
-  /** Is read on every loop. */
-  private volatile boolean isCurrent;
-
-  private volatile boolean isStarting = true;
-
-  ZoneSession(Environment env, int zone, Backend backend) {
-    this.replicas = NodeId.listReplicas(zone);
-    this.nextGreetingTime = env.loop().nanoTime();
-    this.loop = env.loop();
-    this.network = env.network();
-    this.backend = backend;
-    loop.schedule(MAX_START_TIME, () -> isStarting = false);
-  }
-
-  /** Returns true if the leader has confirmed that no record is missing. Thread-safe. */
-  boolean isCurrent() {
-    return isCurrent;
-  }
-
-  /** Returns true if this gateway is new, and has heard no leader of the zone yet. Thread-safe. */
-  boolean isStarting() {
-    return isStarting;
+  GroupSession(
+      EventLoop loop,
+      Outbox<GatewayTopics.Request> outbox,
+      List<NodeId> replicas,
+      Map<Integer, ZoneLeader> zones) {
+    this.loop = loop;
+    this.outbox = outbox;
+    this.replicas = replicas;
+    this.zones = zones;
+    this.nextHeartbeatTime = loop.nanoTime();
+    loop.schedule(MAX_START_TIME, () -> zones.values().forEach(ZoneLeader::endStart));
   }
 
   int countSubscribers() {
@@ -107,36 +97,35 @@ final class ZoneSession {
     subscriber.id = ++subscriberCount;
     subscribers.put(subscriber.id, subscriber);
     unsent.add(subscriber);
-    scheduleFlush();
+    scheduleUpdate();
   }
 
   void unsubscribe(Subscriber subscriber) {
     if (subscribers.remove(subscriber.id) != null && !unsent.remove(subscriber)) {
       removedIds.add(subscriber.id);
-      scheduleFlush();
+      scheduleUpdate();
     }
   }
 
   void onTick() {
     if (leader != null && loop.nanoTime() - noticeTime > SILENCE_NANOS) {
       leader = null;
-      isCurrent = false;
-      backend.forgetLeader();
+      zones.values().forEach(ZoneLeader::forget);
     }
-    if (!subscribers.isEmpty()
-        && loop.nanoTime() - updateTime >= SubscriptionTopics.NOTICE_PERIOD.toNanos()) {
+    if (loop.nanoTime() - nextHeartbeatTime >= 0) {
+      nextHeartbeatTime = loop.nanoTime() + HEARTBEAT_NANOS;
       sendUpdates();
-    }
-    if (leader == null && loop.nanoTime() - nextGreetingTime >= 0) {
-      // Replicas that started before this gateway was added do not know it yet.
-      nextGreetingTime = loop.nanoTime() + SubscriptionTopics.NOTICE_PERIOD.toNanos();
+      // A replica that started before this gateway was added does not know it yet, and a follower
+      // learns that it would reach this gateway as the leader.
       for (NodeId replica : replicas) {
-        network.send(replica, SubscriptionTopics.UPDATES, SubscriptionTopics.Update.GREETING);
+        if (!replica.equals(leader)) {
+          outbox.add(replica, GatewayTopics.Update.GREETING, 0, false);
+        }
       }
     }
   }
 
-  void onNotice(NodeId sender, SubscriptionTopics.Notice notice) {
+  void onNotice(NodeId sender, GatewayTopics.Notice notice) {
     if (leader != null && notice.term() == previousTerm) {
       return;
     }
@@ -145,12 +134,10 @@ final class ZoneSession {
       previousTerm = notice.term() == term ? previousTerm : term;
       term = notice.term();
       leader = sender;
+      zones.values().forEach(ZoneLeader::endTerm);
       startSession();
-      backend.startTerm(sender);
+      applyStatuses(sender, notice.zones(), false);
       return;
-    }
-    if (!backend.hasLeader()) {
-      backend.startTerm(sender);
     }
     boolean isOwnSession = notice.session() == session;
     if (isOwnSession && notice.updateCount() >= expectedUpdateCount) {
@@ -162,11 +149,35 @@ final class ZoneSession {
         || hasLeaderEndedSession
         || (isOwnSession && notice.index() > noticeCount)) {
       startSession();
+      applyStatuses(sender, notice.zones(), false);
     } else if (isOwnSession && notice.index() == noticeCount) {
       noticeCount++;
-      isCurrent = notice.isConfirmed();
-      isStarting = false;
+      applyStatuses(sender, notice.zones(), true);
       notice.events().forEach(this::deliver);
+    } else if (!isOwnSession) {
+      applyStatuses(sender, notice.zones(), false);
+    }
+  }
+
+  /** Only a notice that {@code isInSequence} shows that no event is missing. */
+  private void applyStatuses(
+      NodeId sender, List<GatewayTopics.ZoneStatus> statuses, boolean isInSequence) {
+    for (GatewayTopics.ZoneStatus status : statuses) {
+      ZoneLeader zone = zones.get(status.zone());
+      if (zone != null) {
+        zone.follow(sender);
+        if (isInSequence) {
+          zone.setConfirmed(status.isConfirmed());
+        }
+      }
+    }
+    if (statuses.size() != zones.size()) {
+      zones.forEach(
+          (index, zone) -> {
+            if (statuses.stream().noneMatch(status -> status.zone() == index)) {
+              zone.forget();
+            }
+          });
     }
   }
 
@@ -191,15 +202,16 @@ final class ZoneSession {
     expectedSince = loop.nanoTime();
     removedIds.clear();
     unsent.addAll(subscribers.values());
-    sendUpdates();
+    scheduleUpdate();
   }
 
-  private void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      loop.execute(
+  /** The update follows the calls of the same task, so a new leader takes the payments first. */
+  private void scheduleUpdate() {
+    if (!isUpdateScheduled) {
+      isUpdateScheduled = true;
+      outbox.addProducer(
           () -> {
-            isFlushScheduled = false;
+            isUpdateScheduled = false;
             sendUpdates();
           });
     }
@@ -211,21 +223,20 @@ final class ZoneSession {
       removedIds.clear();
       return;
     }
-    updateTime = loop.nanoTime();
     do {
-      List<SubscriptionTopics.Subscription> added = new ArrayList<>();
+      List<GatewayTopics.Subscription> added = new ArrayList<>();
       for (Iterator<Subscriber> remaining = unsent.iterator();
           remaining.hasNext() && added.size() < MAX_SUBSCRIPTIONS_PER_UPDATE;
           remaining.remove()) {
         Subscriber next = remaining.next();
         added.add(
-            new SubscriptionTopics.Subscription(
-                next.id, next.token, next.chain, next.nextSequence));
+            new GatewayTopics.Subscription(next.id, next.token, next.chain, next.nextSequence));
       }
-      network.send(
+      outbox.add(
           destination,
-          SubscriptionTopics.UPDATES,
-          new SubscriptionTopics.Update(session, updateCount++, added, removedIds));
+          new GatewayTopics.Update(session, updateCount++, added, removedIds),
+          added.size() * MAX_SUBSCRIPTION_BYTES + removedIds.size() * Long.BYTES,
+          false);
       removedIds = new ArrayList<>();
     } while (!unsent.isEmpty());
   }
