@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes one fixture with a released build: generate.py LAUNCHER SCENARIO. See README.md."""
+"""Writes one fixture with a released build: generate.py LAUNCHER SCENARIO [ARCHIVE_NAME]. See README.md."""
 
 import json
 import os
@@ -7,11 +7,13 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import zipfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
 from urllib.request import Request, urlopen
@@ -24,6 +26,9 @@ NODE_SETTINGS = {
 WALLET_ZONES = {"alice": 0, "bob": 0, "shop": 1, "vault": 1}
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PAYOUT_COUNT = 40
+# Enough for a block with an outline, and for a pack in the payer's store.
+BULK_PAYOUT_COUNT = 150
+LAYOUT_OPTIONS = {"groups": " --zones 4 --servers 3", "gateways": " --zones 8 --servers 6 --gateways 2"}
 PENDING_EXIT_CODE = 3
 
 # The clock is set back, so that the certificates have expired for every later reader.
@@ -65,9 +70,9 @@ def run_server(command_line: str, ready_text: str) -> Iterator[None]:
 
 @contextmanager
 def run_cluster() -> Iterator[list[dict[str, Any]]]:
-    interval_millis = 50 if scenario in ("sealed-zone", "delivery") else 200
-    options = f"dev --data-dir cluster --block-interval {interval_millis}ms --challenge-window {20_000 // interval_millis}"
-    options += " --zones 4 --servers 3" if scenario == "groups" else ""
+    interval_millis = {"sealed-zone": 50, "delivery": 50, "gateways": 1000}.get(scenario, 200)
+    options = f"dev --data-dir cluster --block-interval {interval_millis}ms --challenge-window {max(60, 20_000 // interval_millis)}"
+    options += LAYOUT_OPTIONS.get(scenario, "")
     with run_server(options, "Ready"):
         yield json.loads(Path("cluster/cluster.json").read_text())["nodes"]
 
@@ -105,6 +110,12 @@ def write_history() -> dict[str, str]:
     return addresses
 
 
+def kill_nodes(nodes: list[dict[str, Any]]) -> None:
+    for pid in {node["pid"] for node in nodes}:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+
+
 def pay_into_stopped_zone(nodes: list[dict[str, Any]], recipient: str) -> str:
     payment = f"wallet pay {format_wallet('alice')} {recipient} 9 -r stranded"
     with ThreadPoolExecutor() as executor:
@@ -112,9 +123,7 @@ def pay_into_stopped_zone(nodes: list[dict[str, Any]], recipient: str) -> str:
         # The wallet stores a transfer before it sends it. An earlier kill would get it refused.
         while not any(b"stranded" in path.read_bytes() for path in Path("wallets/alice/store").rglob("*") if path.is_file()):
             time.sleep(0.001)
-        for node in nodes:
-            if node.get("zone") == 1:
-                os.kill(node["pid"], signal.SIGKILL)
+        kill_nodes([node for node in nodes if node.get("zone") == 1])
         result.result()
     return payment
 
@@ -176,18 +185,60 @@ def write_merchant_databases() -> dict[str, Any]:
     return merchants
 
 
+def forward_webhooks(name: str, event_count: int) -> None:
+    """Runs `listen` until it has posted `event_count` events, so that the wallet has a cursor."""
+    received = threading.Semaphore(0)
+
+    class Endpoint(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response(204)
+            self.end_headers()
+            received.release()
+
+        def log_message(self, *_: Any) -> None:
+            pass
+
+    with HTTPServer(("127.0.0.1", 7391), Endpoint) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with run_server(f"listen -w wallets/{name} --url http://127.0.0.1:7391/", ""):
+            for _ in range(event_count):
+                received.acquire()
+            time.sleep(2)
+        server.shutdown()
+
+
+def write_gateway_history(addresses: dict[str, str]) -> None:
+    alice, bob, shop, _ = map(format_wallet, WALLET_ZONES)
+    Path("bulk.csv").write_text("recipient,amount\n" + f"{addresses['shop']},0.01\n" * BULK_PAYOUT_COUNT)
+    run_repeatable(f"wallet payouts {alice} @bulk.csv --batch bulk")
+    run_command(f"wallet compact {alice}")
+    for reader in ("alice", "bob"):
+        run_command(f"wallet delegate {shop} {addresses[reader]} --expires-in 3650d -o @exports/delegation-{reader}.json")
+    # Zone 6 shares the group of zone 0, and zone 7 that of zone 1.
+    for zone in (6, 7):
+        name = f"zone{zone}"
+        addresses[name] = run_command(f"wallet create {format_wallet(name)} --zone {zone} --cluster @cluster/cluster.json")["address"]
+        run_repeatable(f"wallet pay {bob} {addresses[name]} 1 -r grouped")
+    forward_webhooks("zone6", 1)
+
+
 def run_scenario(nodes: list[dict[str, Any]]) -> dict[str, Any]:
     addresses = write_history()
     expected: dict[str, Any] = {"addresses": addresses, "repeatable_commands": repeatable_commands}
-    if scenario == "groups":
+    if scenario == "gateways":
+        write_gateway_history(addresses)
+    if scenario in LAYOUT_OPTIONS:
         run_command("operator rotate-key --cluster @cluster --zone 0")
         run_command(f"wallet revoke {format_wallet('shop')} {addresses['bob']}")
         expected["merchants"] = write_merchant_databases()
         subprocess.run([*launcher[:-1], "node", SCRIPT_DIRECTORY / "generate-store.mjs", launcher[-1], addresses["shop"]], check=True)
         run_command("audit --cluster @cluster/cluster.json --fresh --output @audits/rotated.json")
-    expected["wallets"] = {name: read_wallet(name) for name in WALLET_ZONES}
-    if scenario in ("pending-transfer", "sealed-zone", "delivery"):
+    expected["wallets"] = {name: read_wallet(name) for name in addresses}
+    if scenario in ("pending-transfer", "sealed-zone", "delivery", "gateways"):
         expected["stranded_payment"] = pay_into_stopped_zone(nodes, addresses["shop"])
+    if scenario == "gateways":
+        kill_nodes(nodes)
     if scenario == "sealed-zone":
         balance = expected["wallets"]["alice"]["balance"]
         while run_command(f"wallet balance {format_wallet('alice')}")["balance"] != balance:
@@ -215,7 +266,7 @@ def write_archive(archive_file: Path) -> None:
 
 
 def main() -> None:
-    archive_file = SCRIPT_DIRECTORY / f"{scenario}.zip"
+    archive_file = SCRIPT_DIRECTORY / f"{sys.argv[-1]}.zip"
     with tempfile.TemporaryDirectory() as directory:
         os.chdir(directory)
         for name in ("receipts", "audits", "exports"):
@@ -224,6 +275,8 @@ def main() -> None:
             for settings_file in Path("cluster/nodes").rglob("node.json"):
                 role = settings_file.parent.name.split("-")[0]
                 settings = json.loads(settings_file.read_text()) | NODE_SETTINGS.get(role, {})
+                if scenario == "gateways" and settings_file.parent.name == "watchtower-0":
+                    settings["store"] = settings["store"] | {"local_index_bytes": 0}
                 settings_file.write_text(json.dumps(settings))
         with run_cluster() as nodes:
             expected = run_scenario(nodes)

@@ -2,7 +2,7 @@ import { type ChildProcess, execFile, spawn } from 'node:child_process';
 import { randomInt } from 'node:crypto';
 import { once } from 'node:events';
 import { existsSync, readFileSync } from 'node:fs';
-import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
+import { mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import type { Readable } from 'node:stream';
@@ -75,25 +75,36 @@ export class TestCluster {
 
   /** Starts two zones with `nereid dev`. */
   static startDev(...options: string[]): Promise<TestCluster> {
+    const interval = options.includes('--block-interval') ? [] : ['--block-interval', '500ms'];
+    return TestCluster.#start((cluster) => cluster.#runDev(...interval, ...options));
+  }
+
+  /** Resumes an archive of test-vectors/released, on a loopback address whose ports are free. */
+  static startReleased(archiveName: string): Promise<TestCluster> {
     return TestCluster.#start(async (cluster) => {
-      cluster.#environment.NEREID_CLUSTER = 'cluster/cluster.json';
-      const launcher = cluster.startCli(
-        'dev',
-        '--data-dir',
-        'cluster',
-        ...(options.includes('--block-interval') ? [] : ['--block-interval', '500ms']),
-        '--json',
-        ...options,
-      );
-      cluster.devOutput = launcher.stdout;
-      const manifestFile = join(cluster.directory, 'cluster/cluster.json');
-      await waitUntil(manifestFile, () => {
-        if (launcher.exitCode !== null) throw new Error(`nereid dev exited with ${launcher.exitCode}`);
-        return existsSync(manifestFile);
-      });
-      cluster.nodes = (JSON.parse(await readFile(manifestFile, 'utf8')) as { nodes: ClusterNode[] }).nodes;
-      await cluster.#readClientFile();
+      const archive = join(REPOSITORY_ROOT, `test-vectors/released/${archiveName}.zip`);
+      await promisify(execFile)('unzip', ['-q', archive], { cwd: cluster.directory });
+      const host = `${chooseLoopbackSubnet()}.1`;
+      for (const path of await readdir(cluster.directory, { recursive: true })) {
+        if (!path.endsWith('client.json')) continue;
+        const file = join(cluster.directory, path);
+        await writeFile(file, (await readFile(file, 'utf8')).replaceAll('127.0.0.1', host));
+      }
+      await cluster.#runDev();
     });
+  }
+
+  async #runDev(...options: string[]): Promise<void> {
+    this.#environment.NEREID_CLUSTER = 'cluster/cluster.json';
+    const launcher = this.startCli('dev', '--data-dir', 'cluster', '--json', ...options);
+    this.devOutput = launcher.stdout;
+    const manifestFile = join(this.directory, 'cluster/cluster.json');
+    await waitUntil(manifestFile, () => {
+      if (launcher.exitCode !== null) throw new Error(`nereid dev exited with ${launcher.exitCode}`);
+      return existsSync(manifestFile);
+    });
+    this.nodes = (JSON.parse(await readFile(manifestFile, 'utf8')) as { nodes: ClusterNode[] }).nodes;
+    await this.#readClientFile();
   }
 
   /**

@@ -1,17 +1,25 @@
 package io.nereid.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.nereid.protocol.codec.Json;
 import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The current build opens everything that a release stored. */
@@ -92,9 +100,10 @@ class ReleasedDataIT {
     }
   }
 
-  @Test
-  void deliveryAndPaidExitSurviveAndTheOtherExitsArePaid() throws IOException {
-    try (ReleasedNetwork network = ReleasedNetwork.start("delivery", directory)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"delivery", "delivery-38d83f2c"})
+  void deliveryAndPaidExitSurviveAndTheOtherExitsArePaid(String archive) throws IOException {
+    try (ReleasedNetwork network = ReleasedNetwork.start(archive, directory)) {
       assertProofsVerify(network);
       JsonNode payment = network.runCommand(network.expected().get("stranded_payment").asString());
       assertThat(payment.get("status").asString()).isEqualTo("final");
@@ -145,13 +154,86 @@ class ReleasedDataIT {
     }
   }
 
+  @Test
+  void killedNetworkWithGatewaysReplaysItsLogsAndKeepsItsRevocation() throws IOException {
+    try (TemporaryPostgres postgres = new TemporaryPostgres("");
+        ReleasedNetwork network = ReleasedNetwork.start("gateways", directory)) {
+      assertProofsVerify(network);
+      JsonNode payment =
+          network.runCommand(
+              network.expected().get("stranded_payment").asString() + " --timeout 2m");
+      assertThat(payment.get("status").asString()).isEqualTo("final");
+      assertThat(payment.get("duplicate").asBoolean()).isTrue();
+      for (JsonNode command : network.expected().get("repeatable_commands")) {
+        network.runCommand(command.asString());
+      }
+      assertWalletIsIntact(network, "alice", -STRANDED_AMOUNT);
+      assertWalletIsIntact(network, "shop", STRANDED_AMOUNT);
+      for (String wallet : List.of("bob", "vault", "zone6", "zone7")) {
+        assertWalletIsIntact(network, wallet, 0);
+      }
+      for (String source : List.of("", " --watchtowers")) {
+        String read = "wallet history -w @wallets/%1$s --delegation @exports/delegation-%1$s.json";
+        assertThat(network.runCommand(read.formatted("alice") + source).get("entries"))
+            .isNotEmpty();
+        assertThat(network.runCommand(read.formatted("bob") + source, 1).toString())
+            .contains("revoked");
+      }
+
+      String zone6 = network.expected().at("/addresses/zone6").asString();
+      network.runWalletCommand("zone7", "pay " + zone6 + " 0.25 -r after-upgrade");
+      assertWalletIsIntact(network, "zone7", -25);
+      assertWalletIsIntact(network, "zone6", 25);
+      assertThat(receiveFirstWebhook(network, "zone6")).contains("after-upgrade");
+
+      String databaseUrl = postgres.createDatabase("shop");
+      ReleasedMerchant.loadDump(directory.resolve("postgresql.sql"), databaseUrl);
+      try (ReleasedMerchant first = new ReleasedMerchant(network, "sqlite", null);
+          ReleasedMerchant second = new ReleasedMerchant(network, "postgresql", databaseUrl)) {
+        for (ReleasedMerchant merchant : List.of(first, second)) {
+          merchant.assertIntact();
+          assertNextInvoiceIsPaid(network, merchant);
+        }
+      }
+      assertThat(readBalance(network, "staff", "")).isEqualTo(100);
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  /** Returns the first body that {@code listen} posts, which follows the wallet's stored cursor. */
+  private static String receiveFirstWebhook(ReleasedNetwork network, String wallet)
+      throws IOException {
+    CompletableFuture<String> body = new CompletableFuture<>();
+    HttpServer endpoint =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    endpoint.createContext(
+        "/",
+        exchange -> {
+          body.complete(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          exchange.sendResponseHeaders(204, -1);
+        });
+    endpoint.start();
+    Process listener =
+        network.startProcess(
+            "listen", wallet, List.of("--url=http://127.0.0.1:" + endpoint.getAddress().getPort()));
+    try {
+      return body.orTimeout(2, TimeUnit.MINUTES).join();
+    } finally {
+      listener.destroyForcibly().onExit().join();
+      endpoint.stop(0);
+    }
+  }
+
   private static void assertNextInvoiceIsPaid(ReleasedNetwork network, ReleasedMerchant merchant) {
     JsonNode terms = Json.MAPPER.valueToTree(Map.of("reference", "next", "amount", 100));
     String uri = merchant.callApi("invoices", terms).get("uri").asString();
     network.runWalletCommand("alice", "pay " + uri + " 1");
     assertThat(
             MerchantFixture.waitUntil(
-                () -> merchant.callApi("events?after=3", null).get("events"),
+                () ->
+                    merchant
+                        .callApi("events?after=" + merchant.getLastEventSequence(), null)
+                        .get("events"),
                 events -> !events.isEmpty()))
         .map(event -> event.get("type").asString())
         .containsExactly("invoice_paid");

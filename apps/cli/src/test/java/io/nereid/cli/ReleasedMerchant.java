@@ -28,23 +28,15 @@ final class ReleasedMerchant implements AutoCloseable {
   ReleasedMerchant(ReleasedNetwork network, String name, @Nullable String databaseUrl)
       throws IOException {
     expected = network.expected().at("/merchants/" + name);
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
     // The fixture's events are older than the default retention.
-    command.addAll(List.of("merchant serve --json --port 0 --event-retention 36500d".split(" ")));
-    command.add("--wallet=" + network.directory().resolve("wallets/" + name));
+    List<String> options =
+        new ArrayList<>(List.of("--json", "--port=0", "--event-retention=36500d"));
     if (databaseUrl != null) {
-      command.add("--database=" + databaseUrl);
+      options.add("--database=" + databaseUrl);
     }
-    Path log = network.directory().resolve(name + ".log");
-    process = new ProcessBuilder(command).redirectError(log.toFile()).start();
+    process = network.startProcess("merchant serve", name, options);
     JsonNode started = Json.MAPPER.readTree(String.valueOf(process.inputReader().readLine()));
-    assertThat(started.has("url")).as(Files.readString(log)).isTrue();
+    assertThat(started.has("url")).as(Files.readString(network.getLogFile(name))).isTrue();
     url = started.get("url").asString();
   }
 
@@ -64,6 +56,11 @@ final class ReleasedMerchant implements AutoCloseable {
     assertThat(expected.get("answers").properties())
         .isNotEmpty()
         .allSatisfy(answer -> assertContains(callApi(answer.getKey(), null), answer.getValue()));
+  }
+
+  long getLastEventSequence() {
+    JsonNode events = expected.at("/answers/events/events");
+    return events.get(events.size() - 1).get("sequence").asLong();
   }
 
   /** Repeats the request after a 503. Without {@code body}, it is a read. */

@@ -11,6 +11,7 @@ import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -50,6 +51,25 @@ record ReleasedNetwork(Path directory, JsonNode expected, LocalCluster cluster)
   JsonNode runWalletCommand(String wallet, String commandLine) {
     return runCommand(
         "wallet %s -w @wallets/%s --passphrase-file @passphrase".formatted(commandLine, wallet));
+  }
+
+  /** Starts a command that runs until it is stopped. Its errors go to {@link #getLogFile}. */
+  Process startProcess(String commandName, String wallet, List<String> options) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+    command.addAll(List.of(commandName.split(" ")));
+    command.add("--wallet=" + directory.resolve("wallets/" + wallet));
+    command.addAll(options);
+    return new ProcessBuilder(command).redirectError(getLogFile(wallet).toFile()).start();
+  }
+
+  Path getLogFile(String wallet) {
+    return directory.resolve(wallet + ".log");
   }
 
   /** Returns the files of {@code subdirectory} as arguments of {@link #runCommand}. */
