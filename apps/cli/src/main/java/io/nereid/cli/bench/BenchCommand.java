@@ -21,6 +21,7 @@ import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.SurgeWorkload;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -69,6 +70,23 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Write each payment's outcome and latency as CSV.")
   private @Nullable Path resultsFile;
+
+  @Option(
+      names = "--balances",
+      paramLabel = "FILE",
+      description = "Write every account's balance, as read back from the cluster, as CSV.")
+  private @Nullable Path balancesFile;
+
+  @Option(
+      names = "--key-seed",
+      paramLabel = "N",
+      description = "Selects the accounts, so that another --seed reuses them (default: --seed).")
+  private @Nullable Long keySeed;
+
+  @Option(
+      names = "--keep-balances",
+      description = "Fund only the accounts that hold less than half of their initial balance.")
+  private boolean keepsBalances;
 
   @Option(
       names = "--fault",
@@ -133,19 +151,26 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--shard",
       paramLabel = "I/N",
-      description = "Offer part I (from 0) of N of the load. Needs --start-at and --report.")
+      description = "Offer part I (from 0) of N of the load. Needs --coordinator and --report.")
   private String shardText = "0/1";
+
+  @Option(
+      names = "--coordinator",
+      paramLabel = "HOST:PORT",
+      description = "Where shard 0 listens for the other shards.")
+  private @Nullable String coordinatorText;
 
   @Option(
       names = "--start-at",
       paramLabel = "TIME",
-      description = "Start the load at this time: Unix seconds, or like 2027-01-31T12:00:00Z.")
+      description = "Start no earlier than: Unix seconds, or like 2027-01-31T12:00:00Z.")
   private @Nullable String startAtText;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     reportOptions.checkFiles();
     OutputFile.checkIfGiven("--results", resultsFile, OutputFile.Kind.RESULT_TABLE);
+    OutputFile.checkIfGiven("--balances", balancesFile, OutputFile.Kind.BALANCE_TABLE);
     ProgressPrinter progress = ReportOptions.createProgressPrinter(output);
     BenchTarget target = targetOptions.openTarget();
     BenchReport report;
@@ -204,6 +229,10 @@ public final class BenchCommand implements Callable<Integer> {
       throw new CommandException(
           "--servers, --hot-zone, --watchtowers, --gateways and --data-dir apply only to a new cluster");
     }
+    if (keepsBalances && workloadOptions.isTrace()) {
+      throw new CommandException(
+          "--keep-balances excludes --trace, whose outcomes need exact ones");
+    }
     Shard shard = Shard.parse(shardText);
     if (shard.count() > 1) {
       checkShardOptions(target);
@@ -221,14 +250,17 @@ public final class BenchCommand implements Callable<Integer> {
     return new BenchOptions(
         workload,
         workloadOptions.getSeed(),
+        Objects.requireNonNullElse(keySeed, workloadOptions.getSeed()),
+        keepsBalances,
         noBackoff ? submitter.withoutBackoff() : submitter,
         shard,
+        coordinatorText == null ? null : parseCoordinator(coordinatorText),
         startAtText == null ? null : parseStartTime(startAtText),
         (int) Ranges.require("--event-loops", loops, 1, zoneCount + 1L),
         clients == Clients.WALLETS ? workloadOptions.getShopperCount() : null,
         fault != null,
         resultsFile,
-        reportOptions.balancesFile);
+        balancesFile);
   }
 
   /**
@@ -258,13 +290,24 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private void checkShardOptions(@Nullable BenchTarget target) {
-    if (target == null || startAtText == null || reportOptions.reportFile == null) {
-      throw new CommandException("--shard needs --start-at, --report, and --client or --cluster");
-    }
-    if (workloadOptions.isTrace() || resultsFile != null || reportOptions.balancesFile != null) {
+    if (target == null || coordinatorText == null || reportOptions.reportFile == null) {
       throw new CommandException(
-          "--shard excludes --trace, --results and --balances; 'bench merge' writes balances");
+          "--shard needs --coordinator, --report, and --client or --cluster");
     }
+    if (workloadOptions.isTrace() || resultsFile != null) {
+      throw new CommandException("--shard excludes --trace and --results");
+    }
+  }
+
+  private static InetSocketAddress parseCoordinator(String text) {
+    if (!text.matches(".+:\\d{1,5}")) {
+      throw new CommandException("--coordinator is '" + text + "', expected HOST:PORT");
+    }
+    int separator = text.lastIndexOf(':');
+    long port = Long.parseLong(text.substring(separator + 1));
+    return InetSocketAddress.createUnresolved(
+        text.substring(0, separator),
+        (int) Ranges.require("--coordinator's port", port, 1, 65_535));
   }
 
   private static Instant parseStartTime(String text) {

@@ -10,21 +10,14 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The output files of a benchmark, and the summary for people. */
+/** The report file of a benchmark, and the summary for people. */
 final class ReportOptions {
   @Option(names = "--report", paramLabel = "FILE", description = "Write the report as JSON.")
   @Nullable Path reportFile;
 
-  @Option(
-      names = "--balances",
-      paramLabel = "FILE",
-      description = "Write every account's balance, as read back from the cluster, as CSV.")
-  @Nullable Path balancesFile;
-
-  /** Fails now, rather than after the run, if a file cannot be written. */
+  /** Fails now, rather than after the run, if the file cannot be written. */
   void checkFiles() throws IOException {
     OutputFile.checkIfGiven("--report", reportFile, OutputFile.Kind.BENCH_REPORT);
-    OutputFile.checkIfGiven("--balances", balancesFile, OutputFile.Kind.BALANCE_TABLE);
   }
 
   static ProgressPrinter createProgressPrinter(Output output) {

@@ -2,9 +2,16 @@ package io.nereid.cli.bench;
 
 import io.nereid.testkit.bench.BenchReport;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a benchmark's report for people. */
@@ -16,6 +23,7 @@ final class ReportText {
   static String formatReport(BenchReport report) {
     ReportText text = new ReportText();
     text.addPayments(report);
+    text.addStages(report);
     text.addResources(report);
     text.addChecks(report);
     return String.join("\n", text.lines);
@@ -32,12 +40,6 @@ final class ReportText {
         settings.warmupSeconds(),
         settings.clients(),
         settings.api());
-    BenchReport.ShardState shard = report.shardState();
-    if (shard != null && shard.wallets() != null) {
-      addLine(
-          "Payments", "'nereid bench merge' counts them, since other shards have their merchants");
-      return;
-    }
     addLine(
         "Payments",
         "%,d offered, %,d final (%,.0f/s), %,d abandoned, %,d unknown",
@@ -52,10 +54,61 @@ final class ReportText {
     addLatency("Latency", report.latencyMs());
     addLatency("  payer", report.payerLatencyMs());
     addLatency("  merchant", report.payeeLatencyMs());
+    BenchReport.HotMerchant hot = report.hotMerchant();
+    if (hot != null) {
+      addLatency("Hot merchant", hot.latencyMs());
+      addLatency("  payer", hot.payerLatencyMs());
+      addLatency("  merchant", hot.payeeLatencyMs());
+    }
+    addZones("From zone", report, BenchReport.Zone::sentLatencyMs);
+    addZones("To zone", report, BenchReport.Zone::receivedLatencyMs);
     addLatency("Balance read", report.balanceReadLatencyMs());
     addLatency("History read", report.historyReadLatencyMs());
     addLine("Stall", "%.0f ms at most", report.longestStallMs());
     report.faults().forEach(fault -> addLine("Fault", "%s", fault));
+  }
+
+  /** Adds the fastest zone, the median one and the three slowest, by their p99. */
+  private void addZones(
+      String label, BenchReport report, Function<BenchReport.Zone, BenchReport.Percentiles> side) {
+    List<BenchReport.Zone> zones =
+        report.zones().stream()
+            .filter(zone -> side.apply(zone).max() > 0)
+            .sorted(Comparator.comparingDouble(zone -> side.apply(zone).p99()))
+            .toList();
+    int count = zones.size();
+    if (count > 1) {
+      addLine(
+          label,
+          "p50/p99 in ms, from the fastest to the slowest: %s",
+          IntStream.range(0, count)
+              .filter(rank -> rank == 0 || rank == count / 2 || rank >= count - 3)
+              .mapToObj(zones::get)
+              .map(
+                  zone ->
+                      String.format(
+                          Locale.ROOT,
+                          "#%d %.0f/%.0f",
+                          zone.zone(),
+                          side.apply(zone).p50(),
+                          side.apply(zone).p99()))
+              .collect(Collectors.joining(", ")));
+    }
+  }
+
+  private void addStages(BenchReport report) {
+    if (!report.stages().isEmpty()) {
+      addLine("Stages, ms", "%10s%10s%10s  %s", "p50", "p99", "mean", "mean of the slowest 1%");
+    }
+    for (BenchReport.Stage stage : report.stages()) {
+      addLine(
+          "  " + stage.name(),
+          "%10.2f%10.2f%10.2f%10.2f",
+          stage.p50Ms(),
+          stage.p99Ms(),
+          stage.meanMs(),
+          stage.slowestMeanMs());
+    }
   }
 
   private void addResources(BenchReport report) {
@@ -73,28 +126,47 @@ final class ReportText {
               (role, usage) ->
                   addLine(
                       "  " + role,
-                      "%.1f us, %.1f cores, %.0f bytes written a payment, peak RSS %s MiB",
+                      "%.1f us, %.1f cores in %d processes (at most %.2f), %s, peak RSS %s MiB",
                       usage.cpuUsPerPayment(),
                       usage.cpuCores(),
-                      usage.diskWriteBytesPerPayment(),
+                      usage.processes(),
+                      usage.maxCpuCores(),
+                      describeWrites(usage.diskWriteBytesPerPayment()),
                       Objects.toString(usage.peakRssMib(), "?")));
     }
-    for (BenchReport.Generator generator : report.generators()) {
-      addLine(
-          "Generator",
-          "%.1f us, %.1f cores, %,d requests, %,d resubmissions, lateness p99 %.1f ms",
-          generator.cpuUsPerPayment(),
-          generator.cpuCores(),
-          generator.requests(),
-          generator.resubmissions(),
-          generator.latenessMs().p99());
-      if (generator.streamReconnections() > 0) {
-        addLine("  streams", "%,d reconnections", generator.streamReconnections());
-      }
-      if (!generator.retryCauses().isEmpty()) {
-        addLine("  retries", "%s", generator.retryCauses());
-      }
+    addGenerators(report);
+  }
+
+  private void addGenerators(BenchReport report) {
+    List<BenchReport.Generator> generators = report.generators();
+    BenchReport.Generator latest =
+        Collections.max(generators, Comparator.comparingDouble(it -> it.latenessMs().p99()));
+    addLine(
+        "Generator",
+        "%.1f us, %.1f cores, %,d requests, %,d resubmissions, lateness p99 %.1f ms%s",
+        report.generatorCpuUsPerPayment(),
+        generators.stream().mapToDouble(BenchReport.Generator::cpuCores).sum(),
+        generators.stream().mapToLong(BenchReport.Generator::requests).sum(),
+        generators.stream().mapToLong(BenchReport.Generator::resubmissions).sum(),
+        latest.latenessMs().p99(),
+        generators.size() > 1 ? " in the worst shard, " + latest.shard() : "");
+    long reconnectionCount =
+        generators.stream().mapToLong(BenchReport.Generator::streamReconnections).sum();
+    if (reconnectionCount > 0) {
+      addLine("  streams", "%,d reconnections", reconnectionCount);
     }
+    Map<String, Long> retryCauses = new TreeMap<>();
+    generators.forEach(
+        it ->
+            it.retryCauses().forEach((cause, count) -> retryCauses.merge(cause, count, Long::sum)));
+    if (!retryCauses.isEmpty()) {
+      addLine("  retries", "%s", retryCauses);
+    }
+  }
+
+  private static String describeWrites(@Nullable Double bytesPerPayment) {
+    return (bytesPerPayment == null ? "?" : String.valueOf(Math.round(bytesPerPayment)))
+        + " bytes written a payment";
   }
 
   private void addChecks(BenchReport report) {
@@ -111,7 +183,7 @@ final class ReportText {
     }
     report.violations().forEach(violation -> addLine("VIOLATION", "%s", violation));
     if (report.shardState() != null) {
-      addLine("Checks", "run 'nereid bench merge' on all the shards' reports to check balances");
+      addLine("Checks", "this is one shard; 'nereid bench merge' adds up all of their reports");
     } else if (report.violations().isEmpty()) {
       addLine("Checks", "every receipt verifies and every balance is right");
     }
@@ -132,6 +204,6 @@ final class ReportText {
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   private void addLine(String label, String format, Object... arguments) {
-    lines.add(String.format("%-13s", label) + String.format(Locale.ROOT, format, arguments));
+    lines.add(String.format("%-15s", label) + String.format(Locale.ROOT, format, arguments));
   }
 }

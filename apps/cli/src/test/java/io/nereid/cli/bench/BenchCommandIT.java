@@ -7,10 +7,11 @@ import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -86,8 +87,9 @@ class BenchCommandIT {
       String target =
           " --json --client DIR/cluster/client.json --treasury-key DIR/cluster/operator/treasury.key";
       String shardCommand =
-          "bench --shoppers 50 --merchants 5 --rate 100 --seconds 2 --start-at "
-              + Instant.now().plusSeconds(10)
+          "bench --clients wallets --shoppers 50 --merchants 5 --rate 30 --seconds 2 --key-seed 1"
+              + " --seed 2 --keep-balances --coordinator 127.0.0.1:"
+              + findFreePort()
               + target;
       CompletableFuture<CommandResult> firstShard =
           CompletableFuture.supplyAsync(
@@ -99,11 +101,14 @@ class BenchCommandIT {
                   .longValue()
               + firstShard.join().readJson(0).get("offered").longValue();
 
-      JsonNode merged = runCommand("bench merge DIR/0.json DIR/1.json" + target).readJson(0);
+      JsonNode merged = runCommand("bench merge --json DIR/0.json DIR/1.json").readJson(0);
       assertThat(merged.get("final").longValue()).isPositive().isEqualTo(offered);
       assertThat(merged.get("violations")).isEmpty();
-      assertThat(runCommand("bench merge DIR/1.json" + target).err())
-          .contains("shards [0] are missing");
+      assertThat(merged.get("reasons")).isEmpty();
+      assertThat(merged.at("/hot_merchant/payee_latency_ms/p50").doubleValue()).isPositive();
+      assertThat(merged.at("/servers/zone/cpu_us_per_payment").doubleValue()).isPositive();
+      assertThat(merged.get("stages").findValuesAsString("name")).contains("commit", "network");
+      assertThat(runCommand("bench merge DIR/1.json").err()).contains("shards [0] are missing");
     }
   }
 
@@ -120,6 +125,12 @@ class BenchCommandIT {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.err()).startsWith("error: ").contains(expectedMessage);
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
   }
 
   private CommandResult runCommand(String commandLine) {

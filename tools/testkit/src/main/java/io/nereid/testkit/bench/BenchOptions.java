@@ -3,6 +3,7 @@ package io.nereid.testkit.bench;
 import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.Workload;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to run a benchmark.
  *
- * @param seed selects the accounts' keys
- * @param startAt when the warm-up starts; null for as soon as the accounts are funded
+ * @param seed selected the payments of {@code workload}
+ * @param keySeed selects the accounts' keys
+ * @param keepsBalances whether an account keeps a balance of at least half its initial one
+ * @param coordinator where shard 0 listens for the others; null if there is one shard
+ * @param startAt the earliest start of the warm-up; null for as soon as every shard is ready
  * @param loopCount the generator's event loops
  * @param firstMerchant if not null, each payment is a wallet's visit, and the accounts from this
  *     one on listen
@@ -20,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 public record BenchOptions(
     Workload workload,
     long seed,
+    long keySeed,
+    boolean keepsBalances,
     SubmitterOptions submitter,
     Shard shard,
+    @Nullable InetSocketAddress coordinator,
     @Nullable Instant startAt,
     int loopCount,
     @Nullable Integer firstMerchant,

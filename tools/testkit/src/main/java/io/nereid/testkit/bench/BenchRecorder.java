@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures a run. Its {@link SubmitterObserver} methods are called on several threads. */
 final class BenchRecorder implements LoadObserver, SubmitterObserver {
-  final Tally tally = new Tally();
+  final Tally tally;
   final Violations violations = new Violations();
   final Histogram lateness = Histograms.create();
   private final StallDetector stalls;
@@ -33,7 +33,9 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   private long signedCount;
   private volatile boolean loadStarted;
 
-  BenchRecorder(int zoneCount, @Nullable ResultTable results, ProgressPrinter progress) {
+  BenchRecorder(
+      int zoneCount, int hotAccount, @Nullable ResultTable results, ProgressPrinter progress) {
+    this.tally = new Tally(zoneCount, hotAccount);
     this.stalls = new StallDetector(zoneCount);
     this.results = results;
     this.progress = progress;
@@ -63,7 +65,7 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   public void onOffered(Payment payment, long latenessNanos) {
     if (loadStarted) {
       stalls.recordOffer(payment);
-      if (payment.offsetNanos() >= 0) {
+      if (wallets == null && payment.offsetNanos() >= 0) {
         Histograms.recordNanos(lateness, latenessNanos);
       }
     }
@@ -82,14 +84,16 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
     tally.recordStall(stalls.recordResult(result));
     boolean isMeasured = result.payment().offsetNanos() >= 0;
     finalCount += isMeasured && result.status() == PaymentResult.Status.FINAL ? 1 : 0;
-    if ((wallets == null || !wallets.deferResult(result)) && isMeasured) {
+    if (isMeasured && wallets != null) {
+      wallets.recordResult(result);
+    } else if (isMeasured) {
       recordResult(result);
     }
   }
 
   /** From now on, a payment to a merchant is complete only once that merchant has verified it. */
   WalletRecorder recordWallets(int firstMerchant) {
-    wallets = new WalletRecorder(firstMerchant, violations);
+    wallets = new WalletRecorder(firstMerchant, this);
     return wallets;
   }
 
@@ -113,7 +117,7 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   @Override
   public void onRequest(String url, List<Submission> submissions) {
     if (loadStarted) {
-      requestCount.increment();
+      recordRequest();
       sentCount.add(submissions.size());
     }
   }
@@ -132,7 +136,11 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
     recordRetryCause("failed_requests");
   }
 
-  private void recordRetryCause(String cause) {
+  void recordRequest() {
+    requestCount.increment();
+  }
+
+  void recordRetryCause(String cause) {
     if (loadStarted) {
       retryCauses.computeIfAbsent(cause, _ -> new LongAdder()).increment();
     }

@@ -1,14 +1,14 @@
 package io.nereid.testkit.bench;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.PaymentResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -19,11 +19,14 @@ import tools.jackson.databind.json.JsonMapper;
  * The result of a benchmark. Counts and latencies leave the warm-up out.
  *
  * @param finalPerSecond over the measured interval, or until the last final payment if later
- * @param latencyMs of all funded payments; a miss counts as the 30 s timeout or longer With
+ * @param latencyMs of all funded payments; a miss counts as the 30 s timeout or longer. With
  *     wallets, it runs until both the payer and the merchant have verified
  * @param payerLatencyMs null, like the next three, unless the clients are wallets
- * @param serverCpuUsPerPayment null, like {@code servers}, unless the servers run on this machine
- * @param diskWriteBytesPerPayment what the servers wrote to storage
+ * @param hotMerchant null for a trace
+ * @param stages of the payers' waits; empty unless the clients are wallets
+ * @param serverCpuUsPerPayment null, like {@code servers}, in the reports of all but shard 0
+ * @param diskWriteBytesPerPayment what the servers wrote to storage, if they run on this machine
+ * @param startedAtMillis the Unix time at which the measured interval began
  * @param longestStallMs the longest time in which a zone had a payment outstanding and decided none
  * @param misses the funded payments that did not become final
  * @param reasons the number of payments that did not become final, by reason
@@ -42,7 +45,10 @@ public record BenchReport(
     @Nullable Percentiles payeeLatencyMs,
     @Nullable Percentiles balanceReadLatencyMs,
     @Nullable Percentiles historyReadLatencyMs,
+    @Nullable HotMerchant hotMerchant,
+    List<Stage> stages,
     @Nullable Double serverCpuUsPerPayment,
+    double generatorCpuUsPerPayment,
     @Nullable Double diskWriteBytesPerPayment,
     double signatureVerifyUs,
     double longestStallMs,
@@ -50,19 +56,40 @@ public record BenchReport(
     long misses,
     Map<String, Long> reasons,
     List<String> faults,
+    long startedAtMillis,
     Settings settings,
     @Nullable Audit audit,
     @Nullable Map<String, RoleUsage> servers,
     @Nullable Double diskBytesPerPayment,
     List<Generator> generators,
+    List<Zone> zones,
     List<Second> timeline,
     @Nullable ShardState shardState) {
   /** Unlike the API's JSON, a report has its 64-bit integers as numbers. */
-  private static final JsonMapper MAPPER =
+  static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
   /** Durations in milliseconds. */
   public record Percentiles(double p50, double p99, double p999, double max) {}
+
+  /** The payments to the busiest merchant. The last two are null unless the clients are wallets. */
+  public record HotMerchant(
+      Percentiles latencyMs,
+      @Nullable Percentiles payerLatencyMs,
+      @Nullable Percentiles payeeLatencyMs) {}
+
+  /**
+   * One stage of the final payments, as the client timed it or {@code Server-Timing} names it.
+   *
+   * @param count the payments that have it, and that its percentiles cover
+   * @param meanMs over all payments, so that the stages' means add up to the payers' mean latency
+   * @param slowestMeanMs the same, over the 1% with the longest payer latency
+   */
+  public record Stage(
+      String name, long count, double p50Ms, double p99Ms, double meanMs, double slowestMeanMs) {}
+
+  /** The latencies of the payments from a zone's channels, and of those to them. */
+  public record Zone(int zone, Percentiles sentLatencyMs, Percentiles receivedLatencyMs) {}
 
   /** What all the shards of a run have in common. The rates are null for a trace. */
   public record Settings(
@@ -80,6 +107,7 @@ public record BenchReport(
       double warmupSeconds,
       long shopperInitialBalance,
       long seed,
+      long keySeed,
       String clients,
       int gateways,
       String api,
@@ -93,16 +121,19 @@ public record BenchReport(
   /**
    * The processes of one role.
    *
+   * @param maxCpuCores of the busiest process
    * @param peakRssMib of the largest process; null if the operating system does not report it
-   * @param diskBytesPerPayment the growth of their data directories
+   * @param diskBytesPerPayment the growth of their data directories; null, like the next, on other
+   *     machines
    */
   public record RoleUsage(
       int processes,
       double cpuUsPerPayment,
       double cpuCores,
+      double maxCpuCores,
       @Nullable Long peakRssMib,
-      double diskBytesPerPayment,
-      double diskWriteBytesPerPayment) {}
+      @Nullable Double diskBytesPerPayment,
+      @Nullable Double diskWriteBytesPerPayment) {}
 
   /**
    * The load generator's own cost and delay.
@@ -116,6 +147,7 @@ public record BenchReport(
       int shard,
       int processors,
       int eventLoops,
+      double cpuSeconds,
       double cpuCores,
       double cpuUsPerPayment,
       @Nullable Long peakRssMib,
@@ -126,19 +158,12 @@ public record BenchReport(
       long streamReconnections,
       double fundingSeconds) {}
 
-  /** The payments that became final in one second, and the p99 of those scheduled in it. */
-  public record Second(int second, @JsonProperty("final") long finalCount, double p99Ms) {}
+  /** The payments that became final in one second, and the latency of those scheduled in it. */
+  public record Second(
+      int second, @JsonProperty("final") long finalCount, double p50Ms, double p99Ms) {}
 
-  /** One shard's part of the totals, in a form that can be added. */
-  public record ShardState(
-      int shard,
-      long startAtMillis,
-      Tally.Encoded tally,
-      ExpectedAccounts.Encoded accounts,
-      WalletRecorder.@Nullable Encoded wallets) {}
-
-  record WalletLatencies(
-      Percentiles payer, Percentiles payee, Percentiles balanceRead, Percentiles historyRead) {}
+  /** One shard's part of the totals, in a form that can be added, and the id of its run. */
+  public record ShardState(int shard, String runId, Tally.Encoded tally) {}
 
   /** Everything in a report that does not come from the {@link Tally}. */
   record Details(
@@ -149,12 +174,13 @@ public record BenchReport(
       @Nullable Audit audit,
       @Nullable Map<String, RoleUsage> servers,
       List<Generator> generators,
-      @Nullable WalletLatencies wallets,
+      long startedAtMillis,
       @Nullable ShardState shardState) {}
 
   static BenchReport of(Tally tally, Details details) {
     Map<String, RoleUsage> servers = details.servers;
-    WalletLatencies wallets = details.wallets;
+    Percentiles hotLatency = tally.computeLatency(Tally.Series.HOT);
+    double generatorSeconds = details.generators.stream().mapToDouble(Generator::cpuSeconds).sum();
     double seconds = Math.max(details.settings.seconds, tally.getLastFinalNanos() / 1e9);
     return new BenchReport(
         tally.countOffered(),
@@ -163,11 +189,19 @@ public record BenchReport(
         tally.getCount(PaymentResult.Status.UNKNOWN),
         seconds == 0 ? 0 : round(tally.getCount(PaymentResult.Status.FINAL) / seconds),
         tally.computeLatency(),
-        wallets == null ? null : wallets.payer,
-        wallets == null ? null : wallets.payee,
-        wallets == null ? null : wallets.balanceRead,
-        wallets == null ? null : wallets.historyRead,
+        tally.computeLatency(Tally.Series.PAYER),
+        tally.computeLatency(Tally.Series.PAYEE),
+        tally.computeLatency(Tally.Series.BALANCE_READ),
+        tally.computeLatency(Tally.Series.HISTORY_READ),
+        hotLatency == null
+            ? null
+            : new HotMerchant(
+                hotLatency,
+                tally.computeLatency(Tally.Series.HOT_PAYER),
+                tally.computeLatency(Tally.Series.HOT_PAYEE)),
+        tally.stages.summarize(),
         sumRoles(servers, RoleUsage::cpuUsPerPayment),
+        round(generatorSeconds * 1e6 / Math.max(1, tally.getCount(PaymentResult.Status.FINAL))),
         sumRoles(servers, RoleUsage::diskWriteBytesPerPayment),
         details.signatureVerifyUs,
         round(tally.getLongestStallNanos() / 1e6),
@@ -175,18 +209,27 @@ public record BenchReport(
         tally.getMissCount(),
         tally.getReasons(),
         details.faults,
+        details.startedAtMillis,
         details.settings,
         details.audit,
         servers,
         sumRoles(servers, RoleUsage::diskBytesPerPayment),
         details.generators,
+        tally.computeZones(),
         tally.computeTimeline(),
         details.shardState);
   }
 
   private static @Nullable Double sumRoles(
-      @Nullable Map<String, RoleUsage> servers, ToDoubleFunction<RoleUsage> figure) {
-    return servers == null ? null : round(servers.values().stream().mapToDouble(figure).sum());
+      @Nullable Map<String, RoleUsage> servers, Function<RoleUsage, @Nullable Double> figure) {
+    return servers == null
+        ? null
+        : servers.values().stream()
+            .map(figure)
+            .filter(Objects::nonNull)
+            .reduce(Double::sum)
+            .map(BenchReport::round)
+            .orElse(null);
   }
 
   public static BenchReport read(Path file) throws IOException {

@@ -11,21 +11,22 @@ import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadRuntime;
 import io.nereid.testkit.load.ProgressPrinter;
+import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.SurgeWorkload;
 import io.nereid.testkit.load.WalletVisits;
 import io.nereid.testkit.load.Workload;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run: funds the accounts, offers the load, checks the balances and reports. */
@@ -38,6 +39,7 @@ public final class Benchmark {
   private final Workload workload;
   private final ProgressPrinter progress;
   private final @Nullable ResultTable results;
+  private final BenchReport.Settings settings;
   private final BenchRecorder recorder;
   private final List<String> faults = new ArrayList<>();
 
@@ -46,27 +48,41 @@ public final class Benchmark {
     this.options = options;
     this.workload = options.workload();
     this.progress = progress;
+    this.settings = describeSettings();
     this.results = options.resultsFile() == null ? null : new ResultTable();
-    this.recorder = new BenchRecorder(target.getZoneCount(), results, progress);
+    this.recorder =
+        new BenchRecorder(
+            target.getZoneCount(),
+            Objects.requireNonNullElse(settings.shoppers(), -1),
+            results,
+            progress);
   }
 
   /** What the measured interval yields. */
   private record Measurement(
+      long startedAtMillis,
       ExpectedAccounts expected,
-      @Nullable Map<String, BenchReport.RoleUsage> servers,
+      @Nullable ServerUsage servers,
       BenchReport.@Nullable Audit audit,
-      BenchReport.Generator generator,
-      WalletRecorder.@Nullable Encoded wallets) {}
+      BenchReport.Generator generator) {}
+
+  /** What a shard tells another after its load. {@code accounts} is null if that is itself. */
+  private record Summary(long finalCount, ExpectedAccounts.@Nullable Part accounts) {}
 
   public BenchReport run() throws IOException, InterruptedException {
     Ed25519.startBatchWarmUp();
     LoadRuntime.reserveHeap(workload.getAccountCount());
-    try (LoadRuntime runtime =
-        new LoadRuntime(
-            options.firstMerchant() == null ? target.config() : target.getDirectConfig(),
-            options.loopCount(),
-            options.submitter(),
-            recorder)) {
+    try (ShardExchange shards =
+            ShardExchange.join(options.shard(), options.coordinator(), settings.toString());
+        LoadRuntime runtime =
+            new LoadRuntime(
+                options.firstMerchant() == null ? target.config() : target.getDirectConfig(),
+                options.loopCount(),
+                options.submitter(),
+                recorder)) {
+      String proposedId = UUID.randomUUID().toString();
+      String runId = shards.exchange(_ -> proposedId, String.class).get(0);
+      shards.waitForShards();
       long fundingStartTime = System.nanoTime();
       LoadEngine engine =
           new LoadEngine(
@@ -74,52 +90,67 @@ public final class Benchmark {
               workload,
               options.shard(),
               target.treasuryKey(),
-              options.seed(),
+              options.keySeed(),
               recorder);
       runtime.run(engine::deriveKeys);
-      runtime.run(engine::fundAccounts);
+      runtime.run(() -> engine.fundAccounts(options.keepsBalances()));
       double fundingSeconds = (System.nanoTime() - fundingStartTime) / 1e9;
       Ed25519.awaitBatchWarmUp();
 
       Measurement measurement;
       try (WalletClients wallets = startWallets(runtime, engine)) {
+        shards.waitForShards();
         measurement = measureLoad(runtime, engine, wallets, fundingSeconds);
+        if (wallets != null) {
+          wallets.recorder().joinMerchants(shards);
+        }
       }
-      BenchReport.WalletLatencies walletLatencies =
-          measurement.wallets == null || options.shard().count() > 1
-              ? null
-              : WalletRecorder.join(List.of(measurement.wallets), recorder);
       if (results != null) {
         results.write(Objects.requireNonNull(options.resultsFile()));
       }
-      if (options.shard().count() == 1) {
-        checkAccounts(
-            runtime, engine, measurement.expected, recorder.violations, options.balancesFile());
+      long finalCount = exchangeSummaries(shards, measurement.expected);
+      IOException failure = shards.getFailure();
+      if (failure == null) {
+        checkAccounts(runtime, engine, measurement.expected);
+      } else {
+        recorder.violations.add("the balances were not checked: " + failure.getMessage());
       }
-      return createReport(measurement, walletLatencies);
+      return createReport(measurement, finalCount, Objects.requireNonNull(runId));
     }
   }
 
+  /** Adds the other shards' parts to {@code expected}, and returns all shards' final payments. */
+  private long exchangeSummaries(ShardExchange shards, ExpectedAccounts expected) {
+    Function<Shard, Summary> createSummary =
+        shard ->
+            new Summary(
+                recorder.getFinalCount(),
+                shard.equals(options.shard()) ? null : expected.getPart(shard));
+    long finalCount = 0;
+    for (Summary summary : shards.exchange(createSummary, Summary.class).values()) {
+      finalCount += summary.finalCount;
+      if (summary.accounts != null) {
+        expected.add(summary.accounts);
+      }
+    }
+    return finalCount;
+  }
+
   /** Accounts that cannot be read are a violation, so that the rest of the report survives. */
-  static void checkAccounts(
-      LoadRuntime runtime,
-      LoadEngine engine,
-      ExpectedAccounts expected,
-      Violations violations,
-      @Nullable Path balancesFile)
+  private void checkAccounts(LoadRuntime runtime, LoadEngine engine, ExpectedAccounts expected)
       throws IOException {
     long[] balances;
     try {
       balances = runtime.run(() -> engine.checkAccounts(expected));
     } catch (ApiException | MalformedException e) {
-      violations.add("the accounts could not be read back: " + e.getMessage());
+      recorder.violations.add("the accounts could not be read back: " + e.getMessage());
       return;
     }
-    if (balancesFile != null) {
-      try (BufferedWriter out = Files.newBufferedWriter(balancesFile)) {
+    if (options.balancesFile() != null) {
+      try (BufferedWriter out = Files.newBufferedWriter(options.balancesFile())) {
         out.write("account,balance\n");
-        for (int account = 0; account < balances.length; account++) {
-          out.write(account + "," + balances[account] + "\n");
+        for (int ordinal = 0; ordinal < balances.length; ordinal++) {
+          out.write(options.shard().getAccount(ordinal) + "," + balances[ordinal] + "\n");
         }
       }
     }
@@ -147,6 +178,8 @@ public final class Benchmark {
     Duration leadTime = wallets == null ? Duration.ZERO : WalletVisits.LEAD_TIME;
     long startTime =
         System.nanoTime() + computeStartDelay().plus(leadTime).plus(workload.getWarmUp()).toNanos();
+    Instant startedAt = Instant.now().plusNanos(startTime - System.nanoTime());
+    progress.printLine("The measured interval starts at " + startedAt);
     CompletableFuture<ExpectedAccounts> load =
         runtime.start(
             () ->
@@ -160,8 +193,7 @@ public final class Benchmark {
     }
     runtime.waitUntil(load, startTime);
     Duration initialCpuTime = getOwnCpuTime(wallets);
-    LocalCluster cluster = options.shard().count() == 1 ? target.cluster() : null;
-    ResourceMonitor monitor = cluster == null ? null : new ResourceMonitor(cluster);
+    ServerMonitor monitor = options.shard().index() == 0 ? startMonitor(runtime) : null;
     if (options.killLeader()) {
       superviseLoad(runtime, load, monitor, startTime + workload.getDuration().toNanos() / 2);
       killLeader(Objects.requireNonNull(target.cluster()), startTime);
@@ -175,6 +207,7 @@ public final class Benchmark {
             options.shard().index(),
             Runtime.getRuntime().availableProcessors(),
             options.loopCount(),
+            BenchReport.round(cpuNanos / 1e9),
             BenchReport.round(cpuNanos / (System.nanoTime() - startTime)),
             BenchReport.round(cpuNanos / 1e3 / Math.max(1, recorder.getFinalCount())),
             ResourceMonitor.readPeakRssMib(ProcessHandle.current().pid()).orElse(null),
@@ -185,33 +218,31 @@ public final class Benchmark {
             wallets == null ? 0 : wallets.merchants().getReconnectionCount(),
             BenchReport.round(fundingSeconds));
     return new Measurement(
+        startedAt.toEpochMilli(),
         expected,
-        monitor == null ? null : monitor.summarize(recorder.getFinalCount()),
+        monitor == null ? null : monitor.stop(),
         auditPoller == null ? null : runtime.await(auditPoller.stop()),
-        generator,
-        wallets == null ? null : wallets.finish(options.shard()));
+        generator);
+  }
+
+  private ServerMonitor startMonitor(LoadRuntime runtime) throws IOException {
+    LocalCluster cluster = target.cluster();
+    return cluster == null
+        ? new MetricsMonitor(runtime.startClient("metrics"), progress)
+        : new ResourceMonitor(cluster);
   }
 
   private Duration computeStartDelay() {
     Instant startAt = options.startAt();
-    if (startAt == null) {
-      return START_DELAY;
-    }
-    Duration delay = Duration.between(Instant.now(), startAt);
-    if (delay.isNegative()) {
-      throw new IllegalArgumentException(
-          "funding ended %d ms after the start time %s; choose a later one"
-              .formatted(-delay.toMillis(), startAt));
-    }
-    progress.printLine("Waiting " + delay.toSeconds() + " s for the start time " + startAt);
-    return delay;
+    Duration delay = startAt == null ? Duration.ZERO : Duration.between(Instant.now(), startAt);
+    return delay.compareTo(START_DELAY) > 0 ? delay : START_DELAY;
   }
 
   /** Samples the processes until {@code load} is done or until {@code endTime}. */
   private static void superviseLoad(
       LoadRuntime runtime,
       CompletableFuture<?> load,
-      @Nullable ResourceMonitor monitor,
+      @Nullable ServerMonitor monitor,
       long endTime) {
     for (long now = System.nanoTime();
         !load.isDone() && now - endTime < 0;
@@ -231,30 +262,23 @@ public final class Benchmark {
     progress.printLine("Killed " + leader + ", the leader of the busiest zone");
   }
 
-  private BenchReport createReport(
-      Measurement measurement, BenchReport.@Nullable WalletLatencies walletLatencies)
-      throws IOException {
-    BenchReport.ShardState shardState =
-        options.shard().count() == 1
-            ? null
-            : new BenchReport.ShardState(
-                options.shard().index(),
-                Objects.requireNonNull(options.startAt()).toEpochMilli(),
-                recorder.tally.encode(),
-                measurement.expected.encode(),
-                measurement.wallets);
+  /** {@code finalCount} is that of all shards. */
+  private BenchReport createReport(Measurement measurement, long finalCount, String runId) {
     return BenchReport.of(
         recorder.tally,
         new BenchReport.Details(
-            describeSettings(),
+            settings,
             SignatureTimer.measureVerifyMicros(),
             recorder.violations.toList(),
             faults,
             measurement.audit,
-            measurement.servers,
+            measurement.servers == null ? null : measurement.servers.summarize(finalCount),
             List.of(measurement.generator),
-            walletLatencies,
-            shardState));
+            measurement.startedAtMillis,
+            options.shard().count() == 1
+                ? null
+                : new BenchReport.ShardState(
+                    options.shard().index(), runId, recorder.tally.encode())));
   }
 
   private BenchReport.Settings describeSettings() {
@@ -277,6 +301,7 @@ public final class Benchmark {
         workload.getWarmUp().toNanos() / 1e9,
         workload.getInitialBalance(0),
         options.seed(),
+        options.keySeed(),
         options.firstMerchant() == null ? "batch" : "wallets",
         topology.listNames(NodeId.Role.GATEWAY).size(),
         options.firstMerchant() != null

@@ -15,6 +15,11 @@ public final class Histograms {
     return new Histogram(3);
   }
 
+  /** Returns a histogram with a precision of 1%, for those of which a report has many. */
+  static Histogram createCoarse() {
+    return new Histogram(2);
+  }
+
   static void recordNanos(Histogram histogram, long nanos) {
     histogram.recordValue(Math.max(0, nanos) / 1_000);
   }

@@ -9,15 +9,16 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Measures a local cluster's CPU time, memory and disk growth, from its construction on. */
-public final class ResourceMonitor {
+public final class ResourceMonitor implements ServerMonitor {
   private static final class NodeUsage {
     Duration initialCpuTime = Duration.ZERO;
     long initialDiskBytes;
@@ -45,7 +46,8 @@ public final class ResourceMonitor {
   }
 
   /** Must be called before a process ends, since its counters are lost with it. */
-  void sampleProcesses() {
+  @Override
+  public void sampleProcesses() {
     nodes.forEach(
         (node, usage) -> {
           long pid = cluster.getNode(node).pid();
@@ -54,44 +56,26 @@ public final class ResourceMonitor {
         });
   }
 
-  /** Returns the usage of each role, divided among {@code paymentCount} payments. */
-  Map<String, BenchReport.RoleUsage> summarize(long paymentCount) throws IOException {
+  @Override
+  public ServerUsage stop() throws IOException {
     Map<NodeId, Duration> cpuTimes = new HashMap<>();
     nodes.forEach(
         (node, usage) -> cpuTimes.put(node, cluster.getCpuTime(node).minus(usage.initialCpuTime)));
-    double elapsedNanos = (double) (System.nanoTime() - startTime);
-    double divisor = (double) Math.max(1, paymentCount);
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startTime);
     sampleProcesses();
-    Map<String, BenchReport.RoleUsage> roles = new LinkedHashMap<>();
-    for (NodeId.Role role : NodeId.Role.values()) {
-      int processCount = 0;
-      long cpuNanos = 0;
-      long diskBytes = 0;
-      long writtenBytes = 0;
-      long peakRssMib = 0;
-      for (Map.Entry<NodeId, NodeUsage> entry : nodes.entrySet()) {
-        if (entry.getKey().role() == role) {
-          processCount++;
-          writtenBytes += entry.getValue().writtenBytes - entry.getValue().initialWrittenBytes;
-          cpuNanos += cpuTimes.getOrDefault(entry.getKey(), Duration.ZERO).toNanos();
-          diskBytes += measureDirectory(entry.getKey()) - entry.getValue().initialDiskBytes;
-          peakRssMib = Math.max(peakRssMib, entry.getValue().peakRssMib);
-        }
-      }
-      if (processCount == 0) {
-        continue;
-      }
-      roles.put(
-          role.name().toLowerCase(Locale.ROOT),
-          new BenchReport.RoleUsage(
-              processCount,
-              BenchReport.round(cpuNanos / 1e3 / divisor),
-              BenchReport.round(cpuNanos / elapsedNanos),
-              peakRssMib == 0 ? null : peakRssMib,
-              BenchReport.round(diskBytes / divisor),
-              BenchReport.round(writtenBytes / divisor)));
+    List<ServerUsage.ProcessUsage> processes = new ArrayList<>();
+    for (Map.Entry<NodeId, NodeUsage> entry : nodes.entrySet()) {
+      NodeUsage usage = entry.getValue();
+      processes.add(
+          new ServerUsage.ProcessUsage(
+              entry.getKey().role(),
+              cpuTimes.getOrDefault(entry.getKey(), Duration.ZERO),
+              usage.peakRssMib,
+              new ServerUsage.Storage(
+                  measureDirectory(entry.getKey()) - usage.initialDiskBytes,
+                  usage.writtenBytes - usage.initialWrittenBytes)));
     }
-    return roles;
+    return new ServerUsage(elapsed, processes);
   }
 
   /** Returns empty if the process has ended, or if the system has no {@code /proc}. */

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The counts and latencies of measured payments. The tallies of shards add up. */
 public final class Tally {
@@ -23,13 +25,26 @@ public final class Tally {
       long longestStallNanos,
       String latencyHistogram,
       List<Long> finalCountBySecond,
-      List<String> latencyHistogramBySecond) {}
+      List<String> latencyHistogramBySecond,
+      Map<Series, String> seriesHistograms,
+      List<String> zoneHistograms,
+      StageTally.Encoded stages) {}
+
+  /** The latencies that only some runs have. */
+  public enum Series {
+    PAYER,
+    PAYEE,
+    HOT,
+    HOT_PAYER,
+    HOT_PAYEE,
+    BALANCE_READ,
+    HISTORY_READ
+  }
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   private static final class Second {
-    /** Two digits keep an hour of these in about 40 MB. */
-    final Histogram latency = new Histogram(2);
+    final Histogram latency = Histograms.createCoarse();
 
     long finalCount;
   }
@@ -38,15 +53,28 @@ public final class Tally {
   private final Map<String, Long> reasons = new TreeMap<>();
   private final Histogram latency = Histograms.create();
   private final List<Second> seconds = new ArrayList<>();
+  private final Map<Series, Histogram> series = new EnumMap<>(Series.class);
+  private final int zoneCount;
+  private final int hotAccount;
+
+  /** By the sender's zone, and then by the recipient's. */
+  private final List<Histogram> zoneLatencies;
+
+  final StageTally stages = new StageTally();
   private long missCount;
   private long lastFinalNanos;
   private long longestStallNanos;
 
-  Tally() {}
+  /** {@code hotAccount} is the busiest merchant, or -1. */
+  Tally(int zoneCount, int hotAccount) {
+    this.zoneCount = zoneCount;
+    this.hotAccount = hotAccount;
+    this.zoneLatencies = Stream.generate(Histograms::createCoarse).limit(2L * zoneCount).toList();
+  }
 
   void recordResult(PaymentResult result) {
     Payment payment = result.payment();
-    long latencyNanos = result.latencyNanos();
+    long latencyNanos = getCountedNanos(result);
     statusCounts.merge(result.status(), 1L, Long::sum);
     if (result.status() == Status.FINAL) {
       long finishNanos = payment.offsetNanos() + latencyNanos;
@@ -57,23 +85,48 @@ public final class Tally {
       if (!payment.funded()) {
         return;
       }
-      // A quick refusal must not improve the percentiles.
       missCount++;
-      latencyNanos = Math.max(latencyNanos, LoadEngine.PAYMENT_TIMEOUT.toNanos());
     }
     Histograms.recordNanos(latency, latencyNanos);
     Histograms.recordNanos(
         getSecond(payment.offsetNanos() / NANOS_PER_SECOND).latency, latencyNanos);
+    Histograms.recordNanos(zoneLatencies.get(payment.sender() % zoneCount), latencyNanos);
+    Histograms.recordNanos(
+        zoneLatencies.get(zoneCount + payment.recipient() % zoneCount), latencyNanos);
+    if (payment.recipient() == hotAccount) {
+      recordLatency(Series.HOT, latencyNanos);
+    }
+  }
+
+  /** A quick refusal must not improve the percentiles. */
+  static long getCountedNanos(PaymentResult result) {
+    return result.status() == Status.FINAL
+        ? result.latencyNanos()
+        : Math.max(result.latencyNanos(), LoadEngine.PAYMENT_TIMEOUT.toNanos());
+  }
+
+  /** Records how long each of the two parties of {@code payment} waited. */
+  void recordParties(Payment payment, long payerNanos, long payeeNanos) {
+    recordLatency(Series.PAYER, payerNanos);
+    recordLatency(Series.PAYEE, payeeNanos);
+    if (payment.recipient() == hotAccount) {
+      recordLatency(Series.HOT_PAYER, payerNanos);
+      recordLatency(Series.HOT_PAYEE, payeeNanos);
+    }
+  }
+
+  void recordLatency(Series name, long nanos) {
+    Histograms.recordNanos(getSeries(name), nanos);
+  }
+
+  void addLatencies(Series name, Histogram histogram) {
+    getSeries(name).add(histogram);
   }
 
   /** Counts a final payment as a miss. */
   void recordMiss(String reason) {
     missCount++;
     reasons.merge(reason, 1L, Long::sum);
-  }
-
-  Histogram copyLatency() {
-    return latency.copy();
   }
 
   void recordStall(long nanos) {
@@ -108,6 +161,23 @@ public final class Tally {
     return Histograms.summarize(latency);
   }
 
+  /** Returns null if the run has no such latencies. */
+  BenchReport.@Nullable Percentiles computeLatency(Series name) {
+    Histogram histogram = series.get(name);
+    return histogram == null ? null : Histograms.summarize(histogram);
+  }
+
+  List<BenchReport.Zone> computeZones() {
+    return IntStream.range(0, zoneCount)
+        .mapToObj(
+            zone ->
+                new BenchReport.Zone(
+                    zone,
+                    Histograms.summarize(zoneLatencies.get(zone)),
+                    Histograms.summarize(zoneLatencies.get(zoneCount + zone))))
+        .toList();
+  }
+
   List<BenchReport.Second> computeTimeline() {
     return IntStream.range(0, seconds.size())
         .mapToObj(
@@ -115,11 +185,14 @@ public final class Tally {
                 new BenchReport.Second(
                     index,
                     seconds.get(index).finalCount,
+                    Histograms.getMillis(seconds.get(index).latency, 50),
                     Histograms.getMillis(seconds.get(index).latency, 99)))
         .toList();
   }
 
   Encoded encode() {
+    Map<Series, String> seriesHistograms = new EnumMap<>(Series.class);
+    series.forEach((name, histogram) -> seriesHistograms.put(name, Histograms.encode(histogram)));
     return new Encoded(
         statusCounts,
         missCount,
@@ -128,7 +201,10 @@ public final class Tally {
         longestStallNanos,
         Histograms.encode(latency),
         seconds.stream().map(second -> second.finalCount).toList(),
-        seconds.stream().map(second -> Histograms.encode(second.latency)).toList());
+        seconds.stream().map(second -> Histograms.encode(second.latency)).toList(),
+        seriesHistograms,
+        zoneLatencies.stream().map(Histograms::encode).toList(),
+        stages.encode());
   }
 
   /** A shard sees only its own payments finish, so the merged stall is an upper bound. */
@@ -139,11 +215,20 @@ public final class Tally {
     lastFinalNanos = Math.max(lastFinalNanos, shard.lastFinalNanos);
     recordStall(shard.longestStallNanos);
     latency.add(Histograms.decode(shard.latencyHistogram));
+    shard.seriesHistograms.forEach((name, text) -> addLatencies(name, Histograms.decode(text)));
+    for (int index = 0; index < zoneLatencies.size(); index++) {
+      zoneLatencies.get(index).add(Histograms.decode(shard.zoneHistograms.get(index)));
+    }
+    stages.add(shard.stages);
     for (int index = 0; index < shard.finalCountBySecond.size(); index++) {
       Second second = getSecond(index);
       second.finalCount += shard.finalCountBySecond.get(index);
       second.latency.add(Histograms.decode(shard.latencyHistogramBySecond.get(index)));
     }
+  }
+
+  private Histogram getSeries(Series name) {
+    return series.computeIfAbsent(name, _ -> Histograms.create());
   }
 
   private Second getSecond(long index) {

@@ -5,7 +5,6 @@ import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadObserver;
 import io.nereid.testkit.load.LoadRuntime;
 import io.nereid.testkit.load.ReferenceClock;
-import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.WalletVisits;
 import java.io.IOException;
 import java.util.stream.IntStream;
@@ -57,12 +56,6 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
         new WalletVisits(target.config(), loopCount, clock, recorder, runtime::reportFailure),
         merchants,
         recorder);
-  }
-
-  /** Waits for the merchants' last credits, and returns the measurements. */
-  WalletRecorder.Encoded finish(Shard shard) throws IOException, InterruptedException {
-    recorder.waitForMerchants(shard);
-    return recorder.encode();
   }
 
   @Override

@@ -4,138 +4,150 @@ import io.nereid.testkit.bench.merchants.Merchants;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.Payment;
 import io.nereid.testkit.load.PaymentResult;
-import io.nereid.testkit.load.Shard;
-import io.nereid.testkit.load.WalletVisits;
-import java.io.IOException;
-import java.util.EnumMap;
+import io.nereid.testkit.load.VisitObserver;
+import io.nereid.testkit.load.VisitTiming;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
-/** Measures what only wallets have: the merchant's wait, and the shopper's reads. Thread-safe. */
-final class WalletRecorder implements WalletVisits.ReadObserver, Merchants.Listener {
-  /** One shard's measurements. Histograms and logs are Base64. */
-  public record Encoded(
-      String payerLog, String payeeLog, Map<WalletVisits.Read, String> readHistograms) {}
+/**
+ * Measures what only wallets have: the stages, the merchant's wait, and the shopper's reads. A
+ * payment counts in its payer's shard, which asks its merchant's shard for the latency.
+ */
+final class WalletRecorder implements VisitObserver, Merchants.Listener {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final int firstMerchant;
-  private final Violations violations;
-  private final ReceiptLog payerLog = new ReceiptLog();
-  private final ReceiptLog payeeLog = new ReceiptLog();
-  private final Map<WalletVisits.Read, Histogram> reads = new EnumMap<>(WalletVisits.Read.class);
-  private final AtomicLong unverifiedCount = new AtomicLong();
-  private volatile long lastVerifiedTime = System.nanoTime();
+  private final BenchRecorder recorder;
 
-  WalletRecorder(int firstMerchant, Violations violations) {
+  /** Owned by the engine's loop until the load has ended. */
+  private final ReceiptLog payerLog = new ReceiptLog();
+
+  /** Guarded by {@code this}. */
+  private final ResultTable payeeResults = new ResultTable();
+
+  private final Histogram balanceReads = new ConcurrentHistogram(3);
+  private final Histogram historyReads = new ConcurrentHistogram(3);
+  private volatile long lastVerifiedTime;
+
+  WalletRecorder(int firstMerchant, BenchRecorder recorder) {
     this.firstMerchant = firstMerchant;
-    this.violations = violations;
-    for (WalletVisits.Read read : WalletVisits.Read.values()) {
-      reads.put(read, new ConcurrentHistogram(3));
-    }
+    this.recorder = recorder;
   }
 
-  /** Returns true if {@code result} is complete only once its merchant has verified it. */
-  boolean deferResult(PaymentResult result) {
+  /** Records a measured payment, or defers it until its merchant's latency is known. */
+  void recordResult(PaymentResult result) {
     Payment payment = result.payment();
-    if (result.status() != PaymentResult.Status.FINAL || payment.recipient() < firstMerchant) {
-      return false;
+    if (result.status() == PaymentResult.Status.FINAL && payment.recipient() >= firstMerchant) {
+      payerLog.add(payment, result.latencyNanos());
+      return;
     }
-    unverifiedCount.incrementAndGet();
-    if (payment.offsetNanos() >= 0) {
-      payerLog.add(payment.index(), payment.offsetNanos(), result.latencyNanos());
+    recorder.recordResult(result);
+    if (payment.funded()) {
+      long nanos = Tally.getCountedNanos(result);
+      recorder.tally.recordParties(payment, nanos, nanos);
     }
-    return true;
   }
 
   @Override
-  public void onVerified(long index, long nanos) {
-    payeeLog.add(index, 0, nanos);
-    unverifiedCount.decrementAndGet();
+  public synchronized void onVerified(long index, long nanos) {
+    if (payeeResults.getLatencyNanos(index) > 0) {
+      onViolation("a merchant was given payment " + index + " twice");
+    }
+    // A latency of 0 means that there is none.
+    payeeResults.recordResult(createResult(Payment.of(index, 0, 0, 0, 0), Math.max(1_000, nanos)));
     lastVerifiedTime = System.nanoTime();
   }
 
   @Override
   public void onViolation(String description) {
-    violations.add(description);
+    recorder.violations.add(description);
   }
 
   @Override
-  public void onRead(WalletVisits.Read read, long latencyNanos) {
-    Histograms.recordNanos(Objects.requireNonNull(reads.get(read)), latencyNanos);
+  public void onRequest() {
+    recorder.recordRequest();
+  }
+
+  @Override
+  public void onRequestFailure(String cause) {
+    recorder.recordRetryCause(cause);
+  }
+
+  @Override
+  public void onReceipt(VisitTiming timing) {
+    Histograms.recordNanos(recorder.lateness, timing.latenessNanos());
+    recorder.tally.stages.recordReceipt(timing);
+  }
+
+  @Override
+  public void onRead(Read read, long latencyNanos) {
+    Histograms.recordNanos(read == Read.BALANCE ? balanceReads : historyReads, latencyNanos);
   }
 
   /**
-   * Waits for the merchants after the last payment. One of several shards does not know how many
-   * credits are due, so it waits for as long as another shard's last payment can take.
+   * Records each deferred payment with the later of its two latencies. All shards call it after
+   * their load.
    */
-  void waitForMerchants(Shard shard) throws InterruptedException {
+  void joinMerchants(ShardExchange shards) throws InterruptedException {
+    int shardCount = shards.getShard().count();
+    List<IntStream.Builder> indexes =
+        Stream.generate(IntStream::builder).limit(shardCount).toList();
+    payerLog.read(
+        (payment, _) -> indexes.get(payment.recipient() % shardCount).add((int) payment.index()));
+    Map<Integer, int[]> dueIndexes =
+        shards.exchange(shard -> indexes.get(shard.index()).build().toArray(), int[].class);
     lastVerifiedTime = System.nanoTime();
-    while ((shard.count() > 1 || unverifiedCount.get() > 0)
-        && System.nanoTime() - lastVerifiedTime < LoadEngine.PAYMENT_TIMEOUT.toNanos()) {
-      Thread.sleep(100);
+    for (int[] due : dueIndexes.values()) {
+      waitForCredits(due);
+    }
+    Map<Integer, long[]> payeeLatencies =
+        shards.exchange(
+            shard ->
+                IntStream.of(dueIndexes.getOrDefault(shard.index(), new int[0]))
+                    .mapToLong(this::getPayeeNanos)
+                    .toArray(),
+            long[].class);
+    int[] positions = new int[shardCount];
+    payerLog.read(
+        (payment, payerNanos) -> {
+          int shard = payment.recipient() % shardCount;
+          long[] latencies = payeeLatencies.get(shard);
+          recordPayment(payment, payerNanos, latencies == null ? 0 : latencies[positions[shard]++]);
+        });
+    recorder.tally.addLatencies(Tally.Series.BALANCE_READ, balanceReads.copy());
+    recorder.tally.addLatencies(Tally.Series.HISTORY_READ, historyReads.copy());
+  }
+
+  /** Returns early once no merchant has verified anything for a payment's timeout. */
+  private void waitForCredits(int[] indexes) throws InterruptedException {
+    for (int index : indexes) {
+      while (getPayeeNanos(index) == 0
+          && System.nanoTime() - lastVerifiedTime < LoadEngine.PAYMENT_TIMEOUT.toNanos()) {
+        Thread.sleep(POLL_INTERVAL);
+      }
     }
   }
 
-  Encoded encode() throws IOException {
-    Map<WalletVisits.Read, String> histograms = new EnumMap<>(WalletVisits.Read.class);
-    reads.forEach((read, histogram) -> histograms.put(read, Histograms.encode(histogram.copy())));
-    return new Encoded(payerLog.encode(), payeeLog.encode(), histograms);
+  private synchronized long getPayeeNanos(int index) {
+    return payeeResults.getLatencyNanos(index);
   }
 
-  /**
-   * Adds the deferred results of {@code shards} to {@code recorder}, each with the later of its two
-   * latencies. Every other funded payment is in the payers' and the payees' figures as it is there.
-   */
-  static BenchReport.WalletLatencies join(List<Encoded> shards, BenchRecorder recorder)
-      throws IOException {
-    ResultTable payeeResults = new ResultTable();
-    Map<WalletVisits.Read, Histogram> reads = new EnumMap<>(WalletVisits.Read.class);
-    for (Encoded shard : shards) {
-      ReceiptLog.read(
-          shard.payeeLog,
-          (index, _, nanos) -> {
-            if (payeeResults.getLatencyNanos(index) > 0) {
-              recorder.violations.add("a merchant was given payment " + index + " twice");
-            }
-            payeeResults.recordResult(createResult(index, 0, nanos));
-          });
-      shard.readHistograms.forEach(
-          (read, text) ->
-              reads.computeIfAbsent(read, _ -> Histograms.create()).add(Histograms.decode(text)));
+  /** {@code verifiedNanos} is 0 if the merchant has not verified the payment. */
+  private void recordPayment(Payment payment, long payerNanos, long verifiedNanos) {
+    if (verifiedNanos == 0) {
+      recorder.tally.recordMiss("merchant_never_verified");
     }
-    Histogram payers = recorder.tally.copyLatency();
-    Histogram payees = recorder.tally.copyLatency();
-    for (Encoded shard : shards) {
-      ReceiptLog.read(
-          shard.payerLog,
-          (index, offsetNanos, payerNanos) -> {
-            long payeeNanos = payeeResults.getLatencyNanos(index);
-            if (payeeNanos == 0) {
-              payeeNanos = LoadEngine.PAYMENT_TIMEOUT.toNanos();
-              recorder.tally.recordMiss("merchant_never_verified");
-            }
-            Histograms.recordNanos(payers, payerNanos);
-            Histograms.recordNanos(payees, payeeNanos);
-            recorder.recordResult(
-                createResult(index, offsetNanos, Math.max(payerNanos, payeeNanos)));
-          });
-    }
-    return new BenchReport.WalletLatencies(
-        Histograms.summarize(payers),
-        Histograms.summarize(payees),
-        Histograms.summarize(Objects.requireNonNull(reads.get(WalletVisits.Read.BALANCE))),
-        Histograms.summarize(Objects.requireNonNull(reads.get(WalletVisits.Read.HISTORY))));
+    long payeeNanos = verifiedNanos == 0 ? LoadEngine.PAYMENT_TIMEOUT.toNanos() : verifiedNanos;
+    recorder.tally.recordParties(payment, payerNanos, payeeNanos);
+    recorder.recordResult(createResult(payment, Math.max(payerNanos, payeeNanos)));
   }
 
-  private static PaymentResult createResult(long index, long offsetNanos, long latencyNanos) {
-    return new PaymentResult(
-        Payment.of(index, offsetNanos, 0, 0, 0),
-        PaymentResult.Status.FINAL,
-        "",
-        latencyNanos,
-        null);
+  private static PaymentResult createResult(Payment payment, long latencyNanos) {
+    return new PaymentResult(payment, PaymentResult.Status.FINAL, "", latencyNanos, null);
   }
 }

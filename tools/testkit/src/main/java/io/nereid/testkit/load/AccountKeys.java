@@ -79,9 +79,15 @@ public final class AccountKeys {
         Domain.SALT.hashWith(out -> secret.writeTo(out).writeLong(seed).writeLong(identity)));
   }
 
-  /** Derives the accounts {@code from} up to {@code to}. Threads may derive disjoint ranges. */
-  void derivePublicKeys(int from, int to) {
+  /**
+   * Of the accounts {@code from} up to {@code to}, derives the shard's own and those from {@code
+   * firstRecipient} on. No other has an address. Threads may derive disjoint ranges.
+   */
+  void derivePublicKeys(int from, int to, int firstRecipient) {
     for (int account = from; account < to; account++) {
+      if (account < firstRecipient && !shard.ownsAccount(account)) {
+        continue;
+      }
       SigningKey key = getSigningKey(account);
       if (account >= firstCachedAccount
           && (account >= accountCount || shard.ownsAccount(account))) {

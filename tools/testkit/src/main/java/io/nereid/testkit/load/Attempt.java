@@ -23,6 +23,9 @@ final class Attempt {
   /** Whether the driver lists it as debited. Most transfers go straight to final and skip that. */
   boolean awaitsCountersignature;
 
+  /** How long ago its path verified the outcome that it now passes on, if the path knows. */
+  long outcomeAgeNanos;
+
   /** Belongs to the submitter's loop. */
   Cancellable retries = () -> {};
 

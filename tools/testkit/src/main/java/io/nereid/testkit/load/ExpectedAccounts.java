@@ -2,33 +2,27 @@ package io.nereid.testkit.load;
 
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.core.Ranges;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 
 /**
- * The balance and the lengths of both chains that verified outcomes imply for each account. The
- * expectations of all the shards of a run add up to those of the whole run.
+ * The balance and the lengths of both chains that verified outcomes imply for each account. For a
+ * shard's own accounts, it is complete once the other shards' parts are added.
  */
 public final class ExpectedAccounts {
-  /** The form in a report. {@code chunks} are Base64 of the deflated big-endian rows. */
-  public record Encoded(int accountCount, List<String> chunks, List<UnknownPayment> unknown) {}
+  /**
+   * What one shard's payments imply for the accounts of another.
+   *
+   * @param rows an account and its columns, for each account that has changed
+   */
+  public record Part(List<long[]> rows, List<UnknownPayment> unknown) {}
 
   private static final List<String> COLUMNS = List.of("balance", "sequence", "credit_sequence");
   private static final int BALANCE = 0;
   private static final int SEQUENCE = 1;
   private static final int CREDIT_SEQUENCE = 2;
-  private static final int CHUNK_WORDS = 1 << 18;
 
   private final long[] words;
   private final List<UnknownPayment> unknown = new ArrayList<>();
@@ -38,8 +32,7 @@ public final class ExpectedAccounts {
 
   private final Map<Integer, Long> toleranceAbove = new HashMap<>();
 
-  /** Returns the expectation that adds nothing. */
-  public ExpectedAccounts(int accountCount) {
+  private ExpectedAccounts(int accountCount) {
     this.words = new long[accountCount * COLUMNS.size()];
   }
 
@@ -50,6 +43,7 @@ public final class ExpectedAccounts {
       expected.words[getIndex(account, SEQUENCE)] = table.getSequence(account);
       expected.words[getIndex(account, CREDIT_SEQUENCE)] = table.getCreditSequence(account);
     }
+    expected.unknown.addAll(unknown);
     unknown.forEach(expected::addUnknownPayment);
     return expected;
   }
@@ -81,43 +75,33 @@ public final class ExpectedAccounts {
     return differences;
   }
 
-  public Encoded encode() throws IOException {
-    List<String> chunks = new ArrayList<>();
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
-      for (int from = 0; from < words.length; from += CHUNK_WORDS) {
-        int count = Math.min(CHUNK_WORDS, words.length - from);
-        ByteBuffer buffer = ByteBuffer.allocate(count * Long.BYTES);
-        buffer.asLongBuffer().put(words, from, count);
-        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (DeflaterOutputStream out = new DeflaterOutputStream(compressed, deflater)) {
-          out.write(buffer.array());
-        }
-        deflater.reset();
-        chunks.add(Base64.getEncoder().encodeToString(compressed.toByteArray()));
+  /** Returns the part for the accounts of {@code owner}, which must be another shard. */
+  public Part getPart(Shard owner) {
+    List<long[]> rows = new ArrayList<>();
+    for (int account = owner.index(); account < getAccountCount(); account += owner.count()) {
+      int row = getIndex(account, 0);
+      if ((words[row + BALANCE] | words[row + SEQUENCE] | words[row + CREDIT_SEQUENCE]) != 0) {
+        long[] values = new long[1 + COLUMNS.size()];
+        values[0] = account;
+        System.arraycopy(words, row, values, 1, COLUMNS.size());
+        rows.add(values);
       }
     }
-    return new Encoded(getAccountCount(), chunks, unknown);
+    return new Part(
+        rows, unknown.stream().filter(it -> owner.ownsAccount(it.recipient())).toList());
   }
 
-  /** Adds the expectation of one shard. */
-  public void add(Encoded shard) throws IOException {
-    Ranges.require("account_count", shard.accountCount, getAccountCount(), getAccountCount());
-    int index = 0;
-    for (String chunk : shard.chunks) {
-      var compressed = new ByteArrayInputStream(Base64.getDecoder().decode(chunk));
-      try (InflaterInputStream in = new InflaterInputStream(compressed)) {
-        ByteBuffer buffer = ByteBuffer.wrap(in.readNBytes(CHUNK_WORDS * Long.BYTES));
-        while (buffer.remaining() >= Long.BYTES && index < words.length) {
-          words[index++] += buffer.getLong();
-        }
+  /** Adds another shard's part for this shard's accounts. */
+  public void add(Part part) {
+    for (long[] values : part.rows) {
+      for (int column = 0; column < COLUMNS.size(); column++) {
+        words[getIndex(Math.toIntExact(values[0]), column)] += values[1 + column];
       }
     }
-    Ranges.require("number of values in chunks", index, words.length, words.length);
-    shard.unknown.forEach(this::addUnknownPayment);
+    part.unknown.forEach(this::addUnknownPayment);
   }
 
   private void addUnknownPayment(UnknownPayment payment) {
-    unknown.add(payment);
     widen(toleranceAbove, getIndex(payment.recipient(), BALANCE), payment.amount());
     widen(toleranceAbove, getIndex(payment.recipient(), CREDIT_SEQUENCE), 1);
     // A reclaim may have returned the amount.

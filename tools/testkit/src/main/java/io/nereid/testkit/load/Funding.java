@@ -40,6 +40,7 @@ final class Funding {
   private final AccountTable accounts;
   private final Workload workload;
   private final Shard shard;
+  private final boolean keepsBalances;
   private final int accountCount;
   private final long startTime;
   private final PaymentDriver driver;
@@ -49,7 +50,8 @@ final class Funding {
   private long lastResultTime;
   private boolean refillQueued;
 
-  Funding(LoadContext context, Workload workload, Shard shard) {
+  Funding(LoadContext context, Workload workload, Shard shard, boolean keepsBalances) {
+    this.keepsBalances = keepsBalances;
     this.context = context;
     this.loop = context.getLoop();
     this.accounts = context.accounts();
@@ -86,7 +88,9 @@ final class Funding {
   }
 
   private long computeDeficit(int account) {
-    return workload.getInitialBalance(account) - accounts.getBalance(account);
+    long initialBalance = workload.getInitialBalance(account);
+    long deficit = initialBalance - accounts.getBalance(account);
+    return keepsBalances && deficit <= initialBalance / 2 ? 0 : deficit;
   }
 
   private CompletableFuture<Void> readTreasuries() {

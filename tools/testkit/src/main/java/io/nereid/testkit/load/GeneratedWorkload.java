@@ -57,6 +57,11 @@ public record GeneratedWorkload(
     return shoppers + merchants;
   }
 
+  @Override
+  public int getFirstRecipient() {
+    return hotSendRate > 0 ? 0 : shoppers;
+  }
+
   /** Raises the default balance if the account could run out of money otherwise. */
   @Override
   public long getInitialBalance(int account) {

@@ -61,6 +61,7 @@ public final class LoadEngine {
   public CompletableFuture<Void> deriveKeys() {
     EventLoop loop = context.getLoop();
     int size = context.keys().getSize();
+    int firstRecipient = shard.count() == 1 ? 0 : workload.getFirstRecipient();
     return ChunkedJob.run(
         loop,
         size,
@@ -68,7 +69,7 @@ public final class LoadEngine {
           CompletableFuture<Void> derived = new CompletableFuture<>();
           loop.compute(
               () -> {
-                context.keys().derivePublicKeys(from, to);
+                context.keys().derivePublicKeys(from, to, firstRecipient);
                 return true;
               },
               _ -> derived.complete(null));
@@ -79,6 +80,11 @@ public final class LoadEngine {
 
   /** Gives the shard's accounts their initial balances, whatever an earlier run left in them. */
   public CompletableFuture<Void> fundAccounts() {
+    return fundAccounts(false);
+  }
+
+  /** With {@code keepsBalances}, changes only the accounts below half of their initial balance. */
+  public CompletableFuture<Void> fundAccounts(boolean keepsBalances) {
     int count = shard.countAccounts(workload.getAccountCount());
     return new AccountReader(context)
         .readAccounts(
@@ -86,7 +92,7 @@ public final class LoadEngine {
             shard::getAccount,
             (view, account) -> context.accounts().storeView(account, view),
             completed -> context.observer().onProgress(Phase.READING_ACCOUNTS, completed, count))
-        .thenCompose(_ -> new Funding(context, workload, shard).run(treasuryKey));
+        .thenCompose(_ -> new Funding(context, workload, shard, keepsBalances).run(treasuryKey));
   }
 
   /**
@@ -120,18 +126,18 @@ public final class LoadEngine {
   }
 
   /**
-   * Reads every account, and reports each difference from {@code expected}, which covers all the
-   * shards, as a violation. Returns the balances that it read.
+   * Reads the shard's accounts, and reports each difference from {@code expected}, which covers the
+   * payments of all shards, as a violation. Returns the balances, in the order of the accounts.
    */
   public CompletableFuture<long[]> checkAccounts(ExpectedAccounts expected) {
-    long[] balances = new long[workload.getAccountCount()];
+    long[] balances = new long[shard.countAccounts(workload.getAccountCount())];
     LoadObserver observer = context.observer();
     return new AccountReader(context)
         .readAccounts(
             balances.length,
-            account -> account,
+            shard::getAccount,
             (view, account) -> {
-              balances[account] = view.balance().toLongExact();
+              balances[account / shard.count()] = view.balance().toLongExact();
               expected.listDifferences(account, view).forEach(observer::onViolation);
               checkStateHash(account, view);
             },

@@ -59,7 +59,7 @@ final class OpenLoopRun {
     long offset = loop.nanoTime() - startTime;
     int count = 0;
     while (getNextEventOffset() <= offset && count < MAX_EVENTS_PER_TICK) {
-      if (!prepared.isEmpty() && prepared.element().offsetNanos() <= offset) {
+      if (!prepared.isEmpty() && getNextOfferOffset() <= offset) {
         offer(prepared.remove());
       } else if (next != null) {
         driver.prepare(next);
@@ -72,10 +72,11 @@ final class OpenLoopRun {
       drainTimer = loop.schedule(drainTimeout, this::finish);
       finishIfDrained();
     } else {
+      long tickNanos = Math.max(MIN_TICK_NANOS, driver.getAdvanceNanos() / 4);
       long delay =
           count == MAX_EVENTS_PER_TICK
               ? 0
-              : Math.max(getNextEventOffset() - offset, count > 0 ? MIN_TICK_NANOS : 0);
+              : Math.max(getNextEventOffset() - offset, count > 0 ? tickNanos : 0);
       loop.schedule(Duration.ofNanos(delay), () -> offerDuePayments(drainTimeout));
     }
   }
@@ -83,8 +84,14 @@ final class OpenLoopRun {
   /** Returns when the next payment is to be prepared or offered. */
   private long getNextEventOffset() {
     return Math.min(
-        prepared.isEmpty() ? Long.MAX_VALUE : prepared.element().offsetNanos(),
+        getNextOfferOffset(),
         next == null ? Long.MAX_VALUE : next.offsetNanos() - driver.getLeadNanos());
+  }
+
+  private long getNextOfferOffset() {
+    return prepared.isEmpty()
+        ? Long.MAX_VALUE
+        : prepared.element().offsetNanos() - driver.getAdvanceNanos();
   }
 
   private void offer(Payment payment) {

@@ -92,6 +92,10 @@ final class PaymentDriver {
     return path.getLeadNanos();
   }
 
+  long getAdvanceNanos() {
+    return path.getAdvanceNanos();
+  }
+
   /** Precedes {@link #offer} or {@link #decline} by {@link #getLeadNanos}. */
   void prepare(Payment payment) {
     path.prepare(payment, startTime + payment.offsetNanos());
@@ -225,7 +229,7 @@ final class PaymentDriver {
         confirmDebit(attempt);
         closeAttempt(attempt);
         accounts.addCredit(payment.recipient(), payment.amount());
-        finish(payment, Status.FINAL, "", outcome);
+        finish(payment, Status.FINAL, "", outcome, getAgeNanos(payment) - attempt.outcomeAgeNanos);
         advanceSender(payment.recipient());
       }
       case Outcome.Delivered _ -> {
@@ -313,6 +317,11 @@ final class PaymentDriver {
   }
 
   private void finish(Payment payment, Status status, String reason, @Nullable Outcome outcome) {
+    finish(payment, status, reason, outcome, Math.max(0, getAgeNanos(payment)));
+  }
+
+  private void finish(
+      Payment payment, Status status, String reason, @Nullable Outcome outcome, long latencyNanos) {
     outstandingCount--;
     path.finish(payment);
     if (status != Status.FINAL
@@ -321,8 +330,7 @@ final class PaymentDriver {
       missedIncome.merge(payment.recipient(), payment.amount(), Long::sum);
       loop.execute(() -> advanceSender(payment.recipient()));
     }
-    PaymentResult result =
-        new PaymentResult(payment, status, reason, getAgeNanos(payment), outcome);
+    PaymentResult result = new PaymentResult(payment, status, reason, latencyNanos, outcome);
     context.observer().onFinished(result);
     resultListener.accept(result);
   }

@@ -15,6 +15,14 @@ interface SubmissionPath {
     return 0;
   }
 
+  /**
+   * Returns how long before its scheduled send a payment may be offered. If that is not 0, the path
+   * waits for the scheduled send itself.
+   */
+  default long getAdvanceNanos() {
+    return 0;
+  }
+
   /** {@code sendTime} is the loop's {@code nanoTime} at the payment's scheduled send. */
   default void prepare(Payment payment, long sendTime) {}
 

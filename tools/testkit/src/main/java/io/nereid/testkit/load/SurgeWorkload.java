@@ -68,6 +68,11 @@ public final class SurgeWorkload implements Workload {
   }
 
   @Override
+  public int getFirstRecipient() {
+    return base.getFirstRecipient();
+  }
+
+  @Override
   public long getInitialBalance(int account) {
     return source.getInitialBalance(account);
   }

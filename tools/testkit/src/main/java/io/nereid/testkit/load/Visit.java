@@ -18,8 +18,6 @@ import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,21 +32,32 @@ final class Visit {
   private static final Duration TIMEOUT = LoadEngine.PAYMENT_TIMEOUT;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /** Receives a visit's events, on its loop. */
+  interface Listener {
+    /** {@code timing} is null unless the outcome, verified at {@code time}, is final. */
+    void onOutcome(Attempt attempt, Outcome outcome, long time, @Nullable VisitTiming timing);
+
+    void onViolation(String description);
+
+    void onClose();
+  }
+
   /** What the visits of one loop share. */
   record Context(
       EventLoop loop,
       ClientConfig config,
       Supplier<NettyHttpClient> clientFactory,
       AccountKeys keys,
-      WalletVisits.ReadObserver readObserver,
-      BiConsumer<Attempt, Outcome> outcomeReceiver,
-      Consumer<String> violationReceiver) {}
+      VisitObserver observer,
+      Listener listener) {}
 
-  private record Session(
-      NettyHttpClient http, NetworkClient network, SigningKey key, ChannelReader reader) {}
+  private record Session(NetworkClient network, SigningKey key, ChannelReader reader) {}
 
   private final Context context;
   private final Payment payment;
+  private final long sendTime;
+  private final NettyHttpClient http;
+  private final VisitTracer tracer;
   private final CompletableFuture<Void> firstRead = new CompletableFuture<>();
   private @Nullable Session session;
   private @Nullable Attempt currentAttempt;
@@ -57,77 +66,109 @@ final class Visit {
   /** The last state of the channel that its zone is known to have signed. */
   private long signedSequence;
 
-  Visit(Context context, Payment payment) {
+  /** May be called on any thread. {@code sendTime} is the scheduled send's {@code nanoTime}. */
+  Visit(Context context, Payment payment, long sendTime, long knownSequence) {
     this.context = context;
     this.payment = payment;
+    this.sendTime = sendTime;
+    this.signedSequence = knownSequence;
+    this.http = context.clientFactory.get();
+    this.tracer = new VisitTracer(context.loop, http, context.observer);
   }
 
-  void start(long knownSequence) {
-    signedSequence = knownSequence;
-    NettyHttpClient http = context.clientFactory.get();
+  /** Connects and reads the channel, {@link WalletVisits#LEAD_TIME} before the scheduled send. */
+  void start() {
+    runAt(sendTime - WalletVisits.LEAD_TIME.toNanos(), this::connect);
+  }
+
+  private void connect() {
     NetworkClient network =
-        new NetworkClient(context.loop, http, context.config.genesis(), context.config.topology());
+        new NetworkClient(
+            context.loop, tracer, context.config.genesis(), context.config.topology());
     SigningKey key = context.keys.getSigningKey(payment.sender());
     ReadCredentials owner = ReadCredentials.ofOwner(context.keys.getZone(payment.sender()), key);
-    session = new Session(http, network, key, network.createReader(owner));
+    session = new Session(network, key, network.createReader(owner));
     startFirstRead();
   }
 
+  private void runAt(long time, Runnable task) {
+    long delayNanos = time - context.loop.nanoTime();
+    if (delayNanos > 0) {
+      context.loop.schedule(Duration.ofNanos(delayNanos), task);
+    } else {
+      task.run();
+    }
+  }
+
   private void startFirstRead() {
+    if (isFinished) {
+      return;
+    }
     Futures.observe(
         context.loop,
         readChannel(),
         _ -> firstRead.complete(null),
         failure -> {
           reportIfInvalid(failure);
-          if (!isFinished) {
-            context.loop.schedule(RETRY_DELAY, this::startFirstRead);
-          }
+          context.loop.schedule(RETRY_DELAY, this::startFirstRead);
         });
   }
 
-  /** Signs {@code attempt} once the channel has been read, and submits it until it is decided. */
+  /**
+   * Signs {@code attempt} at the scheduled send, or else once the channel has been read, and
+   * submits it until it is decided.
+   */
   void pay(Attempt attempt) {
     currentAttempt = attempt;
-    Futures.observe(
-        context.loop,
-        firstRead,
-        _ ->
-            submit(
-                attempt,
-                new Submission(
-                    SignedTransfer.sign(attempt.terms, getSession().key), attempt.opening)),
-        _ -> {});
+    runAt(
+        sendTime,
+        () -> {
+          tracer.recordDue();
+          Futures.observe(context.loop, firstRead, _ -> sign(attempt), _ -> {});
+        });
+  }
+
+  private void sign(Attempt attempt) {
+    tracer.recordSigning();
+    SignedTransfer transfer = SignedTransfer.sign(attempt.terms, getSession().key);
+    submit(attempt, new Submission(transfer, attempt.opening));
   }
 
   void cancelPayment() {
     currentAttempt = null;
   }
 
-  /** Makes the reads that follow a payment, and disconnects. */
+  /** Makes the reads that follow a payment, and disconnects. A second call does nothing. */
   void finish() {
-    NettyHttpClient http = getSession().http;
+    if (isFinished) {
+      return;
+    }
     isFinished = true;
     cancelPayment();
     if (!firstRead.isDone()) {
-      http.close();
+      disconnect();
       return;
     }
     CompletableFuture<?> reads =
-        measureRead(WalletVisits.Read.BALANCE, this::readChannel)
+        measureRead(VisitObserver.Read.BALANCE, this::readChannel)
             .thenCompose(
                 view ->
                     payment.index() % VISITS_PER_HISTORY_READ == 0
-                        ? measureRead(WalletVisits.Read.HISTORY, () -> readHistory(view))
+                        ? measureRead(VisitObserver.Read.HISTORY, () -> readHistory(view))
                         : CompletableFuture.completedFuture(null));
     Futures.observe(
         context.loop,
         reads,
-        _ -> http.close(),
+        _ -> disconnect(),
         failure -> {
           reportIfInvalid(failure);
-          http.close();
+          disconnect();
         });
+  }
+
+  private void disconnect() {
+    http.close();
+    context.listener.onClose();
   }
 
   private void submit(Attempt attempt, Submission submission) {
@@ -139,17 +180,23 @@ final class Visit {
         context.loop,
         getSession().network.getZone(attempt.terms.sender().zone()).submit(submission, TIMEOUT),
         outcome -> {
+          long now = context.loop.nanoTime();
           if (outcome instanceof Outcome.Final) {
+            context.listener.onOutcome(attempt, outcome, now, tracer.computeTiming(sendTime, now));
             signedSequence = attempt.terms.sequence();
-          } else if (outcome instanceof Outcome.Pending) {
+            finish();
+            return;
+          }
+          context.listener.onOutcome(attempt, outcome, now, null);
+          if (outcome instanceof Outcome.Pending) {
             resubmit.run();
           }
-          context.outcomeReceiver.accept(attempt, outcome);
         },
         failure -> {
           reportIfInvalid(failure);
           if (failure instanceof ApiException api && api.getError().outcomeKnown()) {
-            context.outcomeReceiver.accept(attempt, new Outcome.Failed(api.getError()));
+            context.listener.onOutcome(
+                attempt, new Outcome.Failed(api.getError()), context.loop.nanoTime(), null);
           } else {
             resubmit.run();
           }
@@ -188,14 +235,14 @@ final class Visit {
   }
 
   private <T> CompletableFuture<T> measureRead(
-      WalletVisits.Read read, Supplier<CompletableFuture<T>> call) {
+      VisitObserver.Read read, Supplier<CompletableFuture<T>> call) {
     long startTime = context.loop.nanoTime();
     return call.get()
         .whenComplete(
             (_, failure) -> {
               long nanos = context.loop.nanoTime() - startTime;
               if (payment.offsetNanos() >= 0) {
-                context.readObserver.onRead(
+                context.observer.onRead(
                     read, failure == null ? nanos : Math.max(nanos, TIMEOUT.toNanos()));
               }
             });
@@ -208,7 +255,7 @@ final class Visit {
   }
 
   private void reportViolation(String description) {
-    context.violationReceiver.accept("account " + payment.sender() + ": " + description);
+    context.listener.onViolation("account " + payment.sender() + ": " + description);
   }
 
   private Session getSession() {

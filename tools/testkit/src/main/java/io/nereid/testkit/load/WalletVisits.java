@@ -4,6 +4,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.Mailbox;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.netty.Descriptors;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
@@ -12,9 +13,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each payment as one shopper's {@link Visit}, on a connection of its own. The visits run on
@@ -24,24 +28,20 @@ public final class WalletVisits implements AutoCloseable {
   /** A visit connects and reads its channel this long before its scheduled send. */
   public static final Duration LEAD_TIME = Duration.ofMillis(500);
 
-  /** Each holds a descriptor. Further payments are misses. */
-  private static final int MAX_OPEN_VISITS = 8_000;
+  /**
+   * The engine passes work to the visits this long before it is due, and collects their outcomes
+   * every quarter of it. Visits keep their own times, so no hand-off between threads is in a
+   * latency.
+   */
+  private static final Duration ADVANCE = Duration.ofMillis(20);
 
-  /** The reads of a visit. */
-  public enum Read {
-    BALANCE,
-    HISTORY
-  }
-
-  /** Sees the reads of the measured visits, on their loops. */
-  public interface ReadObserver {
-    /** A read that failed takes at least {@link LoadEngine#PAYMENT_TIMEOUT}. */
-    void onRead(Read read, long latencyNanos);
-  }
+  /** Each holds a descriptor, and two while it retries. Further payments are misses. */
+  private static final int MAX_OPEN_VISITS =
+      Math.min(50_000, Descriptors.ofProcess().getMaxHttpConnections()) * 3 / 4;
 
   private final ClientConfig config;
   private final ReferenceClock clock;
-  private final ReadObserver readObserver;
+  private final VisitObserver observer;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<Supplier<NettyHttpClient>> clientFactories = new ArrayList<>();
 
@@ -49,11 +49,11 @@ public final class WalletVisits implements AutoCloseable {
       ClientConfig config,
       int loopCount,
       ReferenceClock clock,
-      ReadObserver readObserver,
+      VisitObserver observer,
       Consumer<Throwable> failureHandler) {
     this.config = config;
     this.clock = clock;
-    this.readObserver = readObserver;
+    this.observer = observer;
     for (int index = 0; index < loopCount; index++) {
       NettyEventLoop loop = NettyEventLoop.start("visits-" + index, 1, failureHandler);
       loops.add(loop);
@@ -72,18 +72,25 @@ public final class WalletVisits implements AutoCloseable {
 
   private record OpenVisit(Visit visit, String reference, Mailbox<Runnable> mailbox) {}
 
-  private final class VisitPath implements SubmissionPath {
+  private final class VisitPath implements SubmissionPath, Visit.Listener {
     private final LoadContext context;
     private final List<Visit.Context> visitContexts = new ArrayList<>();
     private final List<Mailbox<Runnable>> mailboxes = new ArrayList<>();
     private final Map<Long, OpenVisit> visitsByIndex = new HashMap<>();
+    private final BiConsumer<Attempt, Outcome> receiver;
+
+    /** From the visits' loops. A visit has one event for each outcome, and one for its end. */
+    private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
+
+    private int openCount;
     private int nextLoopIndex;
 
     VisitPath(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
       this.context = context;
+      this.receiver = receiver;
+      context.getLoop().scheduleRepeating(ADVANCE.dividedBy(4), this::handleEvents);
       for (int index = 0; index < loops.size(); index++) {
         NettyEventLoop loop = loops.get(index);
-        Mailbox<Runnable> toEngine = new Mailbox<>(loop, context.getLoop(), Runnable::run);
         mailboxes.add(new Mailbox<>(context.getLoop(), loop, Runnable::run));
         visitContexts.add(
             new Visit.Context(
@@ -91,29 +98,34 @@ public final class WalletVisits implements AutoCloseable {
                 config,
                 clientFactories.get(index),
                 context.keys(),
-                readObserver,
-                (attempt, outcome) -> toEngine.post(() -> receiver.accept(attempt, outcome)),
-                text -> toEngine.post(() -> context.observer().onViolation(text))));
+                observer,
+                this));
       }
     }
 
     @Override
     public long getLeadNanos() {
-      return LEAD_TIME.toNanos();
+      return LEAD_TIME.plus(ADVANCE).toNanos();
+    }
+
+    @Override
+    public long getAdvanceNanos() {
+      return ADVANCE.toNanos();
     }
 
     @Override
     public void prepare(Payment payment, long sendTime) {
-      if (visitsByIndex.size() >= MAX_OPEN_VISITS) {
+      if (openCount >= MAX_OPEN_VISITS) {
         return;
       }
+      openCount++;
       nextLoopIndex = (nextLoopIndex + 1) % loops.size();
-      Visit visit = new Visit(visitContexts.get(nextLoopIndex), payment);
+      long signedSequence = context.accounts().getSequence(payment.sender());
+      Visit visit = new Visit(visitContexts.get(nextLoopIndex), payment, sendTime, signedSequence);
       String reference = new OrderReference(payment.index(), clock.toMicros(sendTime)).toString();
       Mailbox<Runnable> mailbox = mailboxes.get(nextLoopIndex);
       visitsByIndex.put(payment.index(), new OpenVisit(visit, reference, mailbox));
-      long signedSequence = context.accounts().getSequence(payment.sender());
-      mailbox.post(() -> visit.start(signedSequence));
+      mailbox.post(visit::start);
     }
 
     @Override
@@ -143,6 +155,35 @@ public final class WalletVisits implements AutoCloseable {
       OpenVisit open = visitsByIndex.remove(payment.index());
       if (open != null) {
         open.mailbox.post(open.visit::finish);
+      }
+    }
+
+    @Override
+    public void onOutcome(
+        Attempt attempt, Outcome outcome, long time, @Nullable VisitTiming timing) {
+      events.add(
+          () -> {
+            if (timing != null && attempt.payment.offsetNanos() >= 0) {
+              observer.onReceipt(timing);
+            }
+            attempt.outcomeAgeNanos = context.getLoop().nanoTime() - time;
+            receiver.accept(attempt, outcome);
+          });
+    }
+
+    @Override
+    public void onViolation(String description) {
+      events.add(() -> context.observer().onViolation(description));
+    }
+
+    @Override
+    public void onClose() {
+      events.add(() -> openCount--);
+    }
+
+    private void handleEvents() {
+      for (Runnable event = events.poll(); event != null; event = events.poll()) {
+        event.run();
       }
     }
 

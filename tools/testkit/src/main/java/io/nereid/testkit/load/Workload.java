@@ -11,6 +11,11 @@ public interface Workload {
 
   long getInitialBalance(int account);
 
+  /** Returns the lowest account that can receive a payment. */
+  default int getFirstRecipient() {
+    return 0;
+  }
+
   /** Returns false if the initial balances are too large to pass the zones' net debit caps. */
   default boolean allowsCrossZoneFunding() {
     return true;

@@ -28,7 +28,7 @@ class BenchRecorderTest {
   private final ResultTable results = new ResultTable();
   private final BenchRecorder recorder =
       new BenchRecorder(
-          2, results, new ProgressPrinter(new PrintWriter(Writer.nullWriter()), false));
+          2, 2, results, new ProgressPrinter(new PrintWriter(Writer.nullWriter()), false));
   private long nextIndex;
 
   @BeforeEach
@@ -81,7 +81,7 @@ class BenchRecorderTest {
     BenchRecorderTest slowShard = new BenchRecorderTest();
     slowShard.startLoad();
     slowShard.finishPayment(slowShard.offerPayment(0, 0, true), Status.FINAL, 1_500);
-    Tally merged = new Tally();
+    Tally merged = new Tally(2, -1);
     merged.add(recorder.tally.encode());
     merged.add(slowShard.recorder.tally.encode());
 
@@ -91,6 +91,10 @@ class BenchRecorderTest {
     assertThat(merged.computeTimeline())
         .extracting(BenchReport.Second::finalCount)
         .containsExactly(1L, 1L);
+    assertThat(merged.computeLatency(Tally.Series.HOT)).isEqualTo(merged.computeLatency());
+    BenchReport.Zone zone = merged.computeZones().getFirst();
+    assertThat(zone.sentLatencyMs().max()).isCloseTo(1_500, withinPercentage(1));
+    assertThat(merged.computeZones().getLast().receivedLatencyMs().max()).isZero();
   }
 
   private Payment offerPayment(int sender, long offsetMillis, boolean funded) {

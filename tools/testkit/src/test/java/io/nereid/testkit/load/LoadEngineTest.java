@@ -14,7 +14,6 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.testkit.load.PaymentResult.Status;
 import io.nereid.testkit.load.TraceWorkload.Row;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -159,18 +158,36 @@ class LoadEngineTest {
   }
 
   @Test
-  void addsUpTheExpectationsOfShards() throws IOException {
+  void fundsOnlyDepletedAccountsIfBalancesAreKept() {
+    List<Row> rows = List.of(new Row(0, 0, 2, 400_000), new Row(0, 1, 2, 600_000));
+    LoadEngine engine = fundEngine(new TraceWorkload(rows, ZONES, 3));
+    runWorkload(engine);
+    cluster.await(engine.fundAccounts(true));
+
+    assertThat(IntStream.range(0, 3).mapToLong(engine.getAccounts()::getBalance))
+        .containsExactly(600_000L, 1_000_000L, 2_000_000L);
+  }
+
+  @Test
+  void addsUpTheExpectationsOfShards() {
     List<LoadEngine> engines =
         IntStream.range(0, 3)
             .mapToObj(index -> fundEngine(WORKLOAD, new Shard(index, 3), SubmitterOptions.DEFAULT))
             .toList();
-    ExpectedAccounts sum = new ExpectedAccounts(WORKLOAD.getAccountCount());
-    for (var load : engines.stream().map(engine -> startLoad(engine, DRAIN_TIMEOUT)).toList()) {
-      sum.add(cluster.await(load).encode());
+    List<ExpectedAccounts> expectations =
+        engines.stream().map(engine -> startLoad(engine, DRAIN_TIMEOUT)).toList().stream()
+            .map(cluster::await)
+            .toList();
+    long[] balances = new long[WORKLOAD.getAccountCount()];
+    for (int index = 0; index < engines.size(); index++) {
+      Shard shard = new Shard(index, engines.size());
+      ExpectedAccounts own = expectations.get(index);
+      expectations.stream().filter(it -> !it.equals(own)).forEach(it -> own.add(it.getPart(shard)));
+      long[] part = cluster.await(engines.get(index).checkAccounts(own));
+      IntStream.range(0, part.length).forEach(it -> balances[shard.getAccount(it)] = part[it]);
     }
 
-    assertThat(cluster.await(engines.getFirst().checkAccounts(sum)))
-        .isEqualTo(replaySequentially(WORKLOAD, new ArrayList<>()));
+    assertThat(balances).isEqualTo(replaySequentially(WORKLOAD, new ArrayList<>()));
     assertThat(violations).isEmpty();
   }
 

@@ -3,6 +3,7 @@ package io.nereid.testkit.bench.merchants;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.testkit.load.ForwardingListener;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class StreamObserver implements HttpClient {
         baseUrl,
         request,
         timeout,
-        new Listener() {
+        new ForwardingListener(listener) {
           @Override
           public void onHeaders(int status, Map<String, String> headers) {
             if (status == 200 && (!hasOpened || hasFailed)) {
@@ -42,23 +43,13 @@ final class StreamObserver implements HttpClient {
               hasOpened = true;
               hasFailed = false;
             }
-            listener.onHeaders(status, headers);
-          }
-
-          @Override
-          public void onData(byte[] data) {
-            listener.onData(data);
-          }
-
-          @Override
-          public void onEnd() {
-            listener.onEnd();
+            super.onHeaders(status, headers);
           }
 
           @Override
           public void onFailure(IOException cause) {
             hasFailed = true;
-            listener.onFailure(cause);
+            super.onFailure(cause);
           }
         });
   }

@@ -1,0 +1,58 @@
+package io.nereid.testkit.bench;
+
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What the server processes used in the time {@code elapsed}. */
+record ServerUsage(Duration elapsed, List<ProcessUsage> processes) {
+  /** {@code peakRssMib} is 0, and {@code storage} null, if it is not known. */
+  record ProcessUsage(
+      NodeId.Role role, Duration cpuTime, long peakRssMib, @Nullable Storage storage) {}
+
+  /** The growth of a process's data directories, and what it wrote. */
+  record Storage(long growthBytes, long writtenBytes) {}
+
+  /** Returns the usage of each role, divided among {@code paymentCount} payments. */
+  Map<String, BenchReport.RoleUsage> summarize(long paymentCount) {
+    Map<String, BenchReport.RoleUsage> roles = new LinkedHashMap<>();
+    for (NodeId.Role role : NodeId.Role.values()) {
+      List<ProcessUsage> members = processes.stream().filter(it -> it.role == role).toList();
+      if (!members.isEmpty()) {
+        roles.put(
+            role.name().toLowerCase(Locale.ROOT),
+            summarizeRole(members, (double) Math.max(1, paymentCount)));
+      }
+    }
+    return roles;
+  }
+
+  private BenchReport.RoleUsage summarizeRole(List<ProcessUsage> members, double paymentCount) {
+    LongSummaryStatistics cpuNanos =
+        members.stream().mapToLong(it -> it.cpuTime.toNanos()).summaryStatistics();
+    long peakRssMib = members.stream().mapToLong(ProcessUsage::peakRssMib).max().orElse(0);
+    return new BenchReport.RoleUsage(
+        members.size(),
+        BenchReport.round(cpuNanos.getSum() / 1e3 / paymentCount),
+        BenchReport.round((double) cpuNanos.getSum() / elapsed.toNanos()),
+        BenchReport.round((double) cpuNanos.getMax() / elapsed.toNanos()),
+        peakRssMib == 0 ? null : peakRssMib,
+        divideStorage(members, Storage::growthBytes, paymentCount),
+        divideStorage(members, Storage::writtenBytes, paymentCount));
+  }
+
+  private static @Nullable Double divideStorage(
+      List<ProcessUsage> members, ToLongFunction<Storage> figure, double paymentCount) {
+    List<Storage> known = members.stream().map(it -> it.storage).filter(Objects::nonNull).toList();
+    return known.isEmpty()
+        ? null
+        : BenchReport.round(known.stream().mapToLong(figure).sum() / paymentCount);
+  }
+}
