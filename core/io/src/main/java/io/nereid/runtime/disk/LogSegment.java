@@ -312,12 +312,9 @@ final class LogSegment {
     file.sync();
   }
 
-  byte[] readRange(long position, int offset, int length) {
+  byte[] readRange(long position, int offset, int maxLength) {
     long start = position + FRAME_HEADER_BYTES + offset;
-    if (start + length > endPosition) {
-      throw new CorruptDataException(this + " ends before position " + (start + length));
-    }
-    byte[] bytes = new byte[length];
+    byte[] bytes = new byte[(int) Math.max(0, Math.min(maxLength, endPosition - start))];
     file.read(toOffset(start), ByteBuffer.wrap(bytes));
     return bytes;
   }

@@ -212,14 +212,19 @@ public final class RecordLog implements AutoCloseable {
   }
 
   /**
-   * Returns {@code length} bytes from {@code offset} of the record at {@code position}. The
-   * record's checksum is not verified, so the caller needs one of its own.
+   * Returns up to {@code maxLength} bytes from {@code offset} of the record at {@code position}. It
+   * returns fewer only at the record's end or later. No checksum is verified, so the caller needs
+   * one of its own.
    */
-  public byte[] readRange(long position, int offset, int length) {
+  public byte[] readRange(long position, int offset, int maxLength) {
     return readWith(
         position,
-        record -> Arrays.copyOfRange(record, offset, offset + length),
-        segment -> segment.readRange(position, offset, length));
+        record ->
+            Arrays.copyOfRange(
+                record,
+                Math.min(offset, record.length),
+                Math.min(offset + maxLength, record.length)),
+        segment -> segment.readRange(position, offset, maxLength));
   }
 
   private byte[] readWith(

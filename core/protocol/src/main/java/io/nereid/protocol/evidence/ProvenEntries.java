@@ -14,7 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Extracts the evidence of single entries from a block, which need not be in memory. Thread-safe.
+ * Extracts the evidence of single entries from a block, which need not be in memory. Thread-safe if
+ * the subclass is.
  */
 public abstract class ProvenEntries {
   /** Rebuilding the tree of a segment up to this size is faster than reading the peer's block. */

@@ -148,7 +148,7 @@ public final class MerkleTree {
     return new Level(width, size, indices, nodes);
   }
 
-  private static Hash hashPair(Hash left, Hash right) {
+  public static Hash hashPair(Hash left, Hash right) {
     return Domain.MERKLE_NODE.hashWith(out -> right.writeTo(left.writeTo(out)));
   }
 }

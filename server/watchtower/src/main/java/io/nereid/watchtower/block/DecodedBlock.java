@@ -25,14 +25,10 @@ import org.slf4j.LoggerFactory;
  * A block whose entries match its header, with everything derived from it off the event loop.
  *
  * @param records its index records, without the one for its log position
- * @param outlineNote the encoded {@link LogNote.Outline}, or null for a small block
+ * @param outlineNote the encoded {@link LogNote.Outline}
  */
 public record DecodedBlock(
-    BlockId id,
-    ProvenBlock proven,
-    Bytes payload,
-    RecordArray records,
-    @Nullable Bytes outlineNote) {
+    BlockId id, ProvenBlock proven, Bytes payload, RecordArray records, Bytes outlineNote) {
   private static final Logger LOG = LoggerFactory.getLogger(DecodedBlock.class);
 
   static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class).withVersion(1);
@@ -51,12 +47,10 @@ public record DecodedBlock(
         proven,
         new Bytes(payload),
         BlockIndexer.indexBlock(keys, block),
-        block.entries().size() < BlockOutline.MIN_ENTRY_COUNT
-            ? null
-            : new Bytes(
-                new LogNote.Outline(
-                        BlockOutline.of(block, tree, payload, offsets.build().toArray()))
-                    .encode()));
+        new Bytes(
+            new LogNote.Outline(
+                    BlockOutline.encode(block, tree, payload, offsets.build().toArray()))
+                .encode()));
   }
 
   /** Decodes only the header, with which {@code payload} starts. */
@@ -82,7 +76,7 @@ public record DecodedBlock(
 
   /** Returns all index records of this block, whose record is at {@code position}. Call it once. */
   public RecordArray indexAt(IndexKeys keys, long position) {
-    long outlineOffset = outlineNote == null ? 0 : RecordLog.getNextPosition(0, payload.array());
+    long outlineOffset = RecordLog.getNextPosition(0, payload.array());
     IndexKey key = keys.getZoneKey(IndexKeys.Kind.BLOCKS, proven.getHeader().zone());
     records.add(key, id.height(), position, (int) outlineOffset);
     return records;

@@ -4,16 +4,19 @@ import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.QueryTopics.StoredRevocation;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.history.log.IndexKeys;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.RecordArray;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -21,7 +24,10 @@ import java.util.Map;
  * format version; the format versions of notes start at 129.
  */
 public sealed interface LogNote {
-  int FORMAT_VERSION = 130;
+  int FORMAT_VERSION = 131;
+
+  /** Where the bytes of an outline start in its note: after the version, variant and length. */
+  int OUTLINE_OFFSET = 2 + Integer.BYTES;
 
   /** The chain up to {@code block} is actionable. */
   @Variant(1)
@@ -35,9 +41,20 @@ public sealed interface LogNote {
   @Variant(3)
   record Replacement(int zone, long height, Bytes payload) implements LogNote {}
 
-  /** Follows each large block. The block is readable without it, but only as a whole. */
+  /** Followed each large block up to format version 130. A scan of the log skips it. */
   @Variant(4)
-  record Outline(BlockOutline outline) implements LogNote {}
+  record OutlineV1(SignedHeader header, List<GroupV1> groups, List<Integer> arrivalIndices)
+      implements LogNote {}
+
+  record GroupV1(int offset, int length, boolean hasPriorEntry, long checksum, Hash root) {}
+
+  /** Follows each block, which is readable without it, but only as a whole. */
+  @Variant(6)
+  record Outline(Bytes outline) implements LogNote {}
+
+  /** The {@link BlockOutline} of a block that an earlier release stored. */
+  @Variant(7)
+  record ConvertedOutline(Bytes outline, int zone, long height) implements LogNote {}
 
   /** A revocation in a sealed zone, which signs no block for it. It never leaves the log. */
   @Variant(5)
@@ -71,9 +88,11 @@ public sealed interface LogNote {
   }
 
   static LogNote decode(byte[] record) {
-    // Version 129 only lacks SealedRevocation.
+    // The earlier versions only lack some variants.
     Codec<LogNote> codec = Codec.of(LogNote.class);
-    return codec.withVersion(FORMAT_VERSION, Map.of(129, codec::read)).decode(record);
+    return codec
+        .withVersion(FORMAT_VERSION, Map.of(129, codec::read, 130, codec::read))
+        .decode(record);
   }
 
   default byte[] encode() {
@@ -113,7 +132,10 @@ public sealed interface LogNote {
         int delegateHash = (int) key.high() & Integer.MAX_VALUE;
         records.add(keys.getChannelKey(kind, channel, null), position, position, delegateHash);
       }
-      case Released _, BooksAt _, Outline _ -> {}
+      case ConvertedOutline(_, int zone, long height) ->
+          records.add(
+              keys.getZoneKey(IndexKeys.Kind.CONVERTED_OUTLINES, zone), height, position, 0);
+      case Released _, BooksAt _, Outline _, OutlineV1 _ -> {}
     }
     return records;
   }

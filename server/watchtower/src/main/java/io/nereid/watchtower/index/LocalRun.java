@@ -22,12 +22,11 @@ final class LocalRun extends Run {
   private static final int PROBE_WORDS = 3;
   private static final int MAX_CACHED_KEY_STARTS = 8_192;
 
-  /** Direct, since the JDK would copy a heap buffer through one. */
-  private static final ThreadLocal<ByteBuffer> PAGE_BUFFER =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(PAGE_BYTES));
-
   /** The lowest sequence of {@code key} in this run. */
   private record KeyStart(IndexKey key, long sequence) {}
+
+  /** Identifies this instance in {@link RecentPages}, which must not keep it reachable. */
+  final Object cacheToken = new Object();
 
   private final @Nullable DiskFile file;
 
@@ -141,13 +140,17 @@ final class LocalRun extends Run {
 
   @Override
   RecordArray readPage(long pageIndex) {
-    IndexPage page = borrowPage(pageIndex);
+    IndexPage page = toPage(pageIndex, RecentPages.readPage(this, pageIndex));
     return RecordArray.readFrom(page.bytes(), page.recordCount());
   }
 
   @Override
   IndexPage borrowPage(long pageIndex) {
-    ByteBuffer page = PAGE_BUFFER.get().clear();
+    return toPage(pageIndex, RecentPages.loadPage(this, pageIndex));
+  }
+
+  /** Fills {@code page} from the file, and verifies it. */
+  void fillPage(long pageIndex, ByteBuffer page) {
     try {
       if (file == null) {
         throw new CorruptDataException(getPath() + " is missing");
@@ -162,6 +165,9 @@ final class LocalRun extends Run {
       markDamaged(e.getMessage());
       throw e;
     }
+  }
+
+  private IndexPage toPage(long pageIndex, ByteBuffer page) {
     long remaining = getDescriptor().recordCount() - pageIndex * PAGE_RECORDS;
     return new IndexPage(page.clear(), (int) Math.min(PAGE_RECORDS, remaining));
   }

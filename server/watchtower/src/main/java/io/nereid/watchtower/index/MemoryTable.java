@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class MemoryTable implements EntrySource {
   static final int MAX_RECORDS = 1 << 24;
 
-  /** Every record links to the last multiple of this in its list, so a busy key is searchable. */
-  private static final int SKIP_INTERVAL = 128;
-
   private static final int INITIAL_CAPACITY = 256;
   private static final int NONE = -1;
   private static final int PREVIOUS = 0;
   private static final int NEXT = 1;
+
+  /** An earlier record of the list, at a skew-binary distance, so that a search is logarithmic. */
   private static final int SKIP = 2;
+
   private static final int DEPTH = 3;
   private static final int LINK_COUNT = 4;
 
@@ -66,11 +66,20 @@ final class MemoryTable implements EntrySource {
       links[start + SKIP] = NONE;
       keyCount++;
     } else {
-      int depth = getLink(previous, DEPTH);
-      links[start + SKIP] = depth % SKIP_INTERVAL == 0 ? previous : getLink(previous, SKIP);
-      links[start + DEPTH] = depth + 1;
+      links[start + SKIP] = selectSkip(previous);
+      links[start + DEPTH] = getLink(previous, DEPTH) + 1;
       links[previous * LINK_COUNT + NEXT] = index;
     }
+  }
+
+  /** Two consecutive skips of one length merge into the skip of the record after them. */
+  private int selectSkip(int previous) {
+    int first = getLink(previous, SKIP);
+    int second = first == NONE ? NONE : getLink(first, SKIP);
+    return second != NONE
+            && getLink(previous, DEPTH) + getLink(second, DEPTH) == 2 * getLink(first, DEPTH)
+        ? second
+        : previous;
   }
 
   @Override

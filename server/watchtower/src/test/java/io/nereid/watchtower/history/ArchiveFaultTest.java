@@ -445,8 +445,13 @@ class ArchiveFaultTest {
       extendHistory(0);
     }
     AtomicInteger writeCount = new AtomicInteger();
+    AtomicInteger writeLimit = new AtomicInteger(Integer.MAX_VALUE);
     isUnwritable =
-        key -> key.contains("/index/watchtower-0/") && writeCount.incrementAndGet() > 400;
+        key ->
+            key.contains("/index/watchtower-0/") && writeCount.incrementAndGet() > writeLimit.get();
+    restartWithoutIndex();
+    simulation.runUntil(() -> getMetric("rebuilt_index_runs_total") > 0, TRIM_TIME);
+    writeLimit.set(Math.min(400, writeCount.getAndSet(0) * 9 / 10));
     restartWithoutIndex();
 
     int restartCount = 0;

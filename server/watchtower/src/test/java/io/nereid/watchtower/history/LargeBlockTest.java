@@ -3,14 +3,19 @@ package io.nereid.watchtower.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries.PeerBlocks;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.disk.RecordLog;
 import io.nereid.simulator.Host;
+import io.nereid.watchtower.block.LogNote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Reads through a block's outline must equal the evidence of the whole block. */
 class LargeBlockTest {
   private static final int PAYMENT_COUNT = 151;
+
+  /** After the segment's header and the frame's. */
+  private static final int FIRST_RECORD_OFFSET = 84;
 
   private final StoreFixture fixture = new StoreFixture(3, StoreFixture.UNTRIMMED_OPTIONS);
   private final ScriptedZone zone = fixture.zones.getFirst();
@@ -71,6 +79,7 @@ class LargeBlockTest {
       releaseBlocks(peer);
     }
     assertPagesMatch();
+    assertThat(countUnoutlinedReads()).isZero();
 
     host.crash();
     host.getDisk().openDirectory("index").delete("manifest");
@@ -79,7 +88,7 @@ class LargeBlockTest {
   }
 
   @Test
-  void corruptGroupFailsOnlyItsOwnReadsUntilAPeerReplacesTheBlock() {
+  void corruptEntryFailsOnlyItsOwnReadsUntilAPeerReplacesTheBlock() {
     releaseBlocks(zone);
     corruptFirstBlock();
     Address lastSender = expectedStates.getLast().terms().sender();
@@ -96,6 +105,41 @@ class LargeBlockTest {
 
     fixture.simulation.runFor(Duration.ofSeconds(2));
     assertPagesMatch();
+  }
+
+  @Test
+  void everyTreeShapeIsProvedFromItsOutline() {
+    zone.paysOtherZones = false;
+    for (int entryCount = 0; entryCount <= 70; entryCount++) {
+      if (entryCount % 2 == 1) {
+        zone.addEntry(new Entry.Refusal(new Hash(entryCount, 0, 0, 0), 0, RefusalReason.EXPIRED));
+      }
+      ProvenBlock block = zone.signPayments(entryCount / 2);
+      for (int index = entryCount % 2; index < entryCount; index += 2) {
+        expectedStates.add(block.getStateRecord(index));
+        expectedCredits.add(block.getCreditRecord(index + 1));
+      }
+    }
+
+    releaseBlocks(zone);
+
+    assertPagesMatch();
+    assertThat(countUnoutlinedReads()).isZero();
+  }
+
+  /** The offsets are in the first group's entries and leaves, and a later group. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 400, 3_000})
+  void corruptOutlineIsNotNeeded(int outlineOffset) {
+    releaseBlocks(zone);
+    byte[] payload = BlockReleaser.encodeBlock(zone.getBlock(1));
+    // The block fills the first segment.
+    long outlinePosition = RecordLog.getNextPosition(0, payload);
+    corruptLog(outlinePosition, FIRST_RECORD_OFFSET + LogNote.OUTLINE_OFFSET + outlineOffset);
+    fixture.watchtowers.subList(1, 3).forEach(Host::crash);
+
+    assertPagesMatch();
+    assertThat(countUnoutlinedReads()).isPositive();
   }
 
   @Test
@@ -116,18 +160,24 @@ class LargeBlockTest {
     fixture.simulation.runFor(Duration.ofMillis(300));
   }
 
-  /**
-   * Corrupts the first group of the log's first block, which follows a header of under 400 bytes.
-   */
+  /** Corrupts the first entry of the log's first block, which follows the header. */
   private void corruptFirstBlock() {
+    corruptLog(0, 600);
+  }
+
+  private void corruptLog(long segmentStart, int fileOffset) {
     host.crash();
     String path =
         host.getDrive().listPaths().stream()
-            .filter(it -> it.endsWith("0000000000000000.log"))
+            .filter(it -> it.endsWith("%016x.log".formatted(segmentStart)))
             .findFirst()
             .orElseThrow();
-    host.getDrive().corruptByte(path, 600);
+    host.getDrive().corruptByte(path, fileOffset);
     host.start();
+  }
+
+  private long countUnoutlinedReads() {
+    return host.getMetrics().getValue("nereid_watchtower_unoutlined_reads_total");
   }
 
   private void assertPagesMatch() {

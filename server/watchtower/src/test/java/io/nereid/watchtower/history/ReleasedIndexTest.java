@@ -6,6 +6,8 @@ import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.simulator.Host;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
@@ -113,6 +115,33 @@ class ReleasedIndexTest {
     }
   }
 
+  @Test
+  void blocksGetTheirOutlinesOnceDespitePowerLosses() throws IOException {
+    loadDisks("untrimmed-reference-archive.zip");
+    fixture.watchtowers.forEach(Host::start);
+    for (int delayMillis = 1; delayMillis < 20; delayMillis++) {
+      fixture.simulation.runFor(Duration.ofMillis(delayMillis));
+      host.losePower();
+      host.start();
+    }
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+    long logBytes = host.getMetrics().getValue("nereid_watchtower_log_bytes");
+    host.restart();
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(host.getMetrics().getValue("nereid_watchtower_unconverted_zones")).isZero();
+    assertThat(host.getMetrics().getValue("nereid_watchtower_log_bytes")).isEqualTo(logBytes);
+    for (long height = 1; height <= ARCHIVE_BLOCK_COUNT; height++) {
+      StateEvidence expected = readBlock(height).getStateEvidence(0);
+      Transfer terms = expected.debit().terms();
+      PageQuery query = PageQuery.ofSingle(terms.sender(), terms.sequence());
+      assertThat(fixture.read(0, 0, history -> history.readStates(query)).orElseThrow().states())
+          .extracting(StateRecord::state)
+          .containsExactly(expected);
+    }
+    assertThat(host.getMetrics().getValue("nereid_watchtower_unoutlined_reads_total")).isZero();
+  }
+
   private void startWithReadOnlyArchive() throws IOException {
     loadDisks("untrimmed-reference-archive.zip");
     fixture.watchtowers.stream().skip(1).forEach(Host::start);
@@ -172,13 +201,14 @@ class ReleasedIndexTest {
   }
 
   private Transfer readTransfer(long height) {
-    Entry entry =
-        fixture
-            .read(0, 0, history -> history.readBlocks(height, height))
-            .orElseThrow()
-            .getFirst()
-            .getEntry(0);
-    return ((Entry.Debit) entry).transfer().terms();
+    return ((Entry.Debit) readBlock(height).getEntry(0)).transfer().terms();
+  }
+
+  private ProvenBlock readBlock(long height) {
+    return fixture
+        .read(0, 0, history -> history.readBlocks(height, height))
+        .orElseThrow()
+        .getFirst();
   }
 
   private long countOutdatedRuns() {

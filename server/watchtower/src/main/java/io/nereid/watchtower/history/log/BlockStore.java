@@ -410,9 +410,7 @@ public final class BlockStore {
 
   private long appendRecords(DecodedBlock block) {
     long position = log.append(block.payload().array());
-    if (block.outlineNote() != null) {
-      log.append(block.outlineNote().array());
-    }
+    log.append(block.outlineNote().array());
     return position;
   }
 

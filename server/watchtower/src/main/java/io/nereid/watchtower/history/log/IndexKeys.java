@@ -38,6 +38,8 @@ public final class IndexKeys {
      * By zone, height and entry: the log positions of the retained evidence of an archived entry.
      */
     EVIDENCE(11),
+    /** By zone: height, to the log position of the outline of an earlier release's block. */
+    CONVERTED_OUTLINES(12),
     /** By link: the last link sequence that a notice of the ledger's deliveries covers. */
     DELIVERIES(20),
     /**
@@ -132,7 +134,12 @@ public final class IndexKeys {
   /** The number of keys of {@link Retention#LAST_IS_LOCAL} must not grow with the payments. */
   private static Retention getRetention(Kind kind) {
     return switch (kind) {
-      case BLOCKS, REPLACEMENTS, EVIDENCE, SEALED_REVOCATIONS, CHANNEL_REVOCATIONS ->
+      case BLOCKS,
+          CONVERTED_OUTLINES,
+          REPLACEMENTS,
+          EVIDENCE,
+          SEALED_REVOCATIONS,
+          CHANNEL_REVOCATIONS ->
           Retention.NONE;
       case PAYMENTS, DEPOSITS, REFUNDS, TRANSFERS -> Retention.ARCHIVED;
       case STATES,

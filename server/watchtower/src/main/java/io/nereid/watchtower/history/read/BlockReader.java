@@ -13,7 +13,7 @@ import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.archive.EncodedBlock;
-import io.nereid.watchtower.block.BlockOutline;
+import io.nereid.watchtower.archive.LruCache;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.BlockStore;
@@ -23,9 +23,13 @@ import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -48,26 +52,39 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     }
   }
 
+  record BlockKey(int zone, long height) {}
+
   private static final long MAX_BATCH_BYTES = 2 << 20;
   private static final int MAX_BATCH_BLOCKS = 1_024;
   private static final int TYPICAL_ENTRY_BYTES = 400;
+  private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
+  private static final int MAX_OUTLINED_BLOCKS = 64;
 
   final int zone;
   final IndexView index;
   final IndexKeys keys;
   private final BlockStore store;
   private final RecordLog log;
-  private final BlockCache cache;
+  private final LruCache<BlockKey, ProvenBlock> cache;
+  private final IndexKey blocksKey;
+
+  /** Consecutive elements of a busy chain share blocks, and their confirmations do too. */
+  private final SequencedMap<Long, OutlinedBlock> outlinedBlocks = new LinkedHashMap<>();
+
+  private final Map<Integer, BlockReader> peerReaders = new HashMap<>();
+
   private long readBytes;
+  private int unoutlinedReadCount;
   private @Nullable IndexEntry lastBlockEntry;
 
-  BlockReader(int zone, IndexView index, BlockStore store, BlockCache cache) {
+  BlockReader(int zone, IndexView index, BlockStore store, LruCache<BlockKey, ProvenBlock> cache) {
     this.store = store;
     this.zone = zone;
     this.index = index.selectZone(zone);
     this.keys = store.getKeys();
     this.log = store.getLog();
     this.cache = cache;
+    this.blocksKey = keys.getZoneKey(Kind.BLOCKS, zone);
   }
 
   /** Returns about how many bytes of blocks came from the log or the archive. */
@@ -75,10 +92,15 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     return readBytes;
   }
 
+  /** Returns how many reads of evidence needed all of a local block. */
+  int getUnoutlinedReadCount() {
+    return unoutlinedReadCount;
+  }
+
   /** Returns all of block {@code height}, which the index names. */
   ProvenBlock readBlock(long height) {
-    BlockCache.Key key = new BlockCache.Key(zone, height);
-    ProvenBlock block = cache.blocks().findValue(key);
+    BlockKey key = new BlockKey(zone, height);
+    ProvenBlock block = cache.findValue(key);
     if (block == null) {
       byte[] payload =
           isArchived(height)
@@ -88,14 +110,14 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
         return readArchivedBlock(height);
       }
       block = ProvenBlock.of(ReleaseTopics.BLOCKS.codec().decode(payload));
-      cache.blocks().addValue(key, block, BlockCache.estimateHeapBytes(payload.length));
+      cache.addValue(key, block, (long) HEAP_BYTES_PER_ENCODED_BYTE * payload.length);
     }
     return block;
   }
 
   /**
-   * Applies {@code extractor} to block {@code height}, which the index names. Of a large block, it
-   * reads only the parts that {@code extractor} uses.
+   * Applies {@code extractor} to block {@code height}, which the index names. If the block has an
+   * outline, it reads only the entries that {@code extractor} uses.
    */
   <T> T readEvidence(long height, Function<ProvenEntries, T> extractor) {
     OutlinedBlock block = findOutlinedBlock(height);
@@ -103,12 +125,13 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
       long initialBytes = block.getReadBytes();
       try {
         return extractor.apply(block);
-      } catch (OutlinedBlock.CorruptGroupException e) {
+      } catch (OutlinedBlock.CorruptRangeException e) {
         // The read of the whole block finds its replacement, or reports the corruption.
       } finally {
         readBytes += block.getReadBytes() - initialBytes;
       }
     }
+    unoutlinedReadCount += isArchived(height) ? 0 : 1;
     return extractor.apply(readBlock(height));
   }
 
@@ -116,40 +139,61 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   @Override
   public @Nullable Inclusion findInclusion(SignedHeader block, int entryIndex) {
     BlockHeader header = block.header();
-    BlockReader peer = new BlockReader(header.zone(), index, store, cache);
+    BlockReader peer =
+        peerReaders.computeIfAbsent(header.zone(), it -> new BlockReader(it, index, store, cache));
+    long initialBytes = peer.readBytes;
     try {
       OutlinedBlock stored = peer.findOutlinedBlock(header.height());
       return stored == null || !stored.getSignedHeader().equals(block)
           ? null
           : peer.readEvidence(header.height(), entries -> entries.getInclusion(entryIndex));
-    } catch (CorruptBlockException e) {
+    } catch (CorruptBlockException | OutlinedBlock.CorruptRangeException e) {
       return null;
     } finally {
-      readBytes += peer.readBytes;
+      readBytes += peer.readBytes - initialBytes;
     }
   }
 
-  /**
-   * Returns null for an absent or small block, and if the outline is corrupt or was never synced.
-   */
+  /** Returns null for an absent or archived block, and for one without an intact outline. */
   private @Nullable OutlinedBlock findOutlinedBlock(long height) {
-    BlockCache.Key key = new BlockCache.Key(zone, height);
-    OutlinedBlock block = cache.outlinedBlocks().findValue(key);
-    if (block != null || cache.blocks().findValue(key) != null) {
+    OutlinedBlock block = outlinedBlocks.get(height);
+    if (block != null || isArchived(height)) {
       return block;
     }
     IndexEntry entry = findBlockEntry(height);
-    if (entry == null
-        || entry.offset() == 0
-        || !(readNote(entry.location() + entry.offset())
-            instanceof LogNote.Outline(BlockOutline outline))
-        || outline.header().header().zone() != zone
-        || outline.header().header().height() != height) {
+    if (entry == null) {
       return null;
     }
-    block = new OutlinedBlock(outline, log, entry.location());
-    cache.outlinedBlocks().addValue(key, block, BlockCache.estimateHeapBytes(entry.offset()));
+    block = openAdjacentOutline(entry);
+    if (block == null) {
+      IndexEntry converted = findConvertedOutline(height);
+      if (converted == null || converted.sequence() != height) {
+        return null;
+      }
+      block = openOutline(entry, converted.location());
+    }
+    if (block != null) {
+      outlinedBlocks.put(height, block);
+      if (outlinedBlocks.size() > MAX_OUTLINED_BLOCKS) {
+        outlinedBlocks.pollFirstEntry();
+      }
+    }
     return block;
+  }
+
+  /** Returns the index entry of the last converted outline up to {@code maxHeight}. */
+  @Nullable IndexEntry findConvertedOutline(long maxHeight) {
+    return index.findFloor(keys.getZoneKey(Kind.CONVERTED_OUTLINES, zone), maxHeight);
+  }
+
+  /** Returns null unless the block at {@code entry} is followed by its outline. */
+  @Nullable OutlinedBlock openAdjacentOutline(IndexEntry entry) {
+    return entry.offset() == 0 ? null : openOutline(entry, entry.location() + entry.offset());
+  }
+
+  private @Nullable OutlinedBlock openOutline(IndexEntry entry, long outlinePosition) {
+    return OutlinedBlock.open(
+        log, entry.location(), outlinePosition, store.getNetworkId(), zone, entry.sequence());
   }
 
   public @Nullable SignedHeader findHeader(long height) {
@@ -188,10 +232,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
       entries.add(new IndexEntry(height, 0, 0));
     }
     entries.addAll(
-        index.listEntries(
-            keys.getZoneKey(Kind.BLOCKS, zone),
-            firstHeight + entries.size(),
-            limit - entries.size()));
+        index.listEntries(blocksKey, firstHeight + entries.size(), limit - entries.size()));
     return entries;
   }
 
@@ -200,7 +241,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
    * next block.
    */
   public long findFirstHeightAt(long position) {
-    IndexEntry last = index.findLast(keys.getZoneKey(Kind.BLOCKS, zone));
+    IndexEntry last = index.findLast(blocksKey);
     long low = getArchivedHeight() + 1;
     long high = last == null ? 1 : last.sequence() + 1;
     while (low < high) {
@@ -218,7 +259,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     return tryReadPayload(entry) != null;
   }
 
-  private byte @Nullable [] tryReadPayload(IndexEntry entry) {
+  byte @Nullable [] tryReadPayload(IndexEntry entry) {
     try {
       return readPayload(entry);
     } catch (CorruptBlockException e) {
@@ -236,16 +277,14 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     return entry == null ? null : readPayload(entry);
   }
 
-  /**
-   * Remembers the result, since a small block is looked up for its outline and then its payload.
-   */
+  /** Remembers the result, since a block without an outline is looked up again for its payload. */
   private @Nullable IndexEntry findBlockEntry(long height) {
     if (isArchived(height)) {
       return new IndexEntry(height, 0, 0);
     }
     IndexEntry entry = lastBlockEntry;
     if (entry == null || entry.sequence() != height) {
-      entry = index.findFloor(keys.getZoneKey(Kind.BLOCKS, zone), height);
+      entry = index.findFloor(blocksKey, height);
       lastBlockEntry = entry;
     }
     return entry == null || entry.sequence() != height ? null : entry;

@@ -292,9 +292,12 @@ public final class HistoryReader implements ZoneHistory {
     if (entry == null) {
       return null;
     }
-    ProvenBlock block = blocks.readBlock(entry.location());
-    return new CheckpointEvidence(
-        block.getBlock().signedHeader(), (Entry.Checkpoint) block.getEntry(entry.offset()));
+    return blocks.readEvidence(
+        entry.location(),
+        block ->
+            new CheckpointEvidence(
+                block.getInclusion(entry.offset()).block(),
+                (Entry.Checkpoint) block.getEntry(entry.offset())));
   }
 
   @Override

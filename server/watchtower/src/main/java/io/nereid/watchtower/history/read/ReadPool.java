@@ -4,10 +4,12 @@ import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
+import io.nereid.watchtower.archive.LruCache;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.read.BlockReader.CorruptBlockException;
 import io.nereid.watchtower.index.IndexView;
@@ -42,18 +44,22 @@ public final class ReadPool {
 
   private final EventLoop loop;
   private final BlockStore store;
-  private final BlockCache cache;
+
+  /** Blocks that were decoded as a whole: for disputes, or for lack of an outline. */
+  private final LruCache<BlockReader.BlockKey, ProvenBlock> cache;
+
   private final SegmentCache segmentCache;
   private final CanonicalReferenceScans referenceScans;
   private final CorruptionListener corruptionListener;
   private final Map<ReadPriority, ReadLane<Read<?>>> lanes = new EnumMap<>(ReadPriority.class);
   private int runningCount;
+  private long unoutlinedReadCount;
 
   public ReadPool(
       EventLoop loop, BlockStore store, long cacheBytes, CorruptionListener corruptionListener) {
     this.loop = loop;
     this.store = store;
-    this.cache = new BlockCache(cacheBytes - cacheBytes / 4);
+    this.cache = new LruCache<>(cacheBytes / 2);
     this.segmentCache = new SegmentCache(cacheBytes / 4);
     this.referenceScans = new CanonicalReferenceScans(loop);
     this.corruptionListener = corruptionListener;
@@ -109,6 +115,10 @@ public final class ReadPool {
   }
 
   public void registerMetrics(Metrics metrics) {
+    metrics.registerCounter(
+        "nereid_watchtower_unoutlined_reads_total",
+        "Reads of one entry that needed all of a local block, for lack of an intact outline.",
+        () -> unoutlinedReadCount);
     lanes.forEach(
         (priority, lane) -> {
           String[] labels = {"priority", priority.name().toLowerCase(Locale.ROOT)};
@@ -176,6 +186,7 @@ public final class ReadPool {
     private final long deadlineNanos;
     private @Nullable T result;
     private long corruptHeight;
+    private int unoutlinedCount;
 
     Read(
         int zone,
@@ -194,7 +205,9 @@ public final class ReadPool {
 
     void run(IndexView view) {
       try {
-        result = query.apply(openReader(zone, view));
+        BlockReader reader = openReader(zone, view);
+        result = query.apply(reader);
+        unoutlinedCount = reader.getUnoutlinedReadCount();
       } catch (CorruptBlockException e) {
         corruptHeight = e.height;
       } catch (MalformedException | VerificationException e) {
@@ -212,6 +225,7 @@ public final class ReadPool {
     }
 
     void complete() {
+      unoutlinedReadCount += unoutlinedCount;
       if (corruptHeight > 0) {
         corruptionListener.onCorruptBlock(zone, corruptHeight);
       }

@@ -4,6 +4,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.history.log.StoreOptions;
+import io.nereid.watchtower.history.read.OutlineConverter;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.LostBlock;
@@ -55,6 +56,13 @@ public final class StoreRepair {
           "zone",
           Integer.toString(zone));
     }
+    OutlineConverter converter =
+        new OutlineConverter(loop, context.store(), context.reads(), context.listAssignedZones());
+    loop.execute(converter::start);
+    metrics.registerGauge(
+        "nereid_watchtower_unconverted_zones",
+        "Zones whose local blocks of an earlier release await their outlines.",
+        converter::countRemainingZones);
     this.archiveScrubber = new ArchiveScrubber(context, restorers, retainedHeights);
     metrics.registerCounter(
         "nereid_watchtower_rebuilt_index_runs_total",

@@ -1,0 +1,207 @@
+package io.nereid.watchtower.history;
+
+import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.watchtower.QueryTopics;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.disk.LocalDisk;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.netty.NettyEventLoop;
+import io.nereid.watchtower.acceptor.ZoneChain;
+import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.StoreOptions;
+import io.nereid.watchtower.history.read.HistoryReader;
+import io.nereid.watchtower.history.read.ReadPool;
+import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.index.IndexView;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Reads and encodes random channels' last states on one thread, from the page cache and from the
+ * disk. Arguments: the store's directory (filled if absent), the recording (created if absent), the
+ * zone count, payments per block, blocks per zone, and channels per zone. Needs Linux and dd.
+ */
+final class PageBenchmark {
+  private static final int WARM_PAGE_SIZE = 10;
+  private static final int COLD_PAGE_SIZE = 50;
+  private static final int COLD_PAGE_COUNT = 30;
+  private static final int PASS_COUNT = 4;
+  private static final int PASS_PAGE_COUNT = 15_000;
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final NettyEventLoop loop =
+      NettyEventLoop.start(
+          "watchtower",
+          1,
+          failure -> {
+            failure.printStackTrace();
+            Runtime.getRuntime().halt(1);
+          });
+  private final Path directory;
+  private final int zoneCount;
+  private final int channelCount;
+  private final List<SigningKey> keys;
+  private final Genesis genesis;
+  private final BlockStore store;
+  private final ReadPool reads;
+
+  private PageBenchmark(Path directory, int zoneCount, int channelCount) {
+    this.directory = directory;
+    this.zoneCount = zoneCount;
+    this.channelCount = channelCount;
+    SigningKey ledgerKey = SigningKey.generate(random);
+    this.keys = Stream.generate(() -> SigningKey.generate(random)).limit(zoneCount).toList();
+    this.genesis = StoreFixture.createGenesis(ledgerKey, ledgerKey, keys);
+    StoreOptions options = StoreOptions.DEFAULT;
+    CompletableFuture<BlockStore> opened = new CompletableFuture<>();
+    loop.runAndWait(
+        () ->
+            opened.complete(
+                new BlockStore(
+                    loop, new LocalDisk(directory), NodeId.ofWatchtower(0), genesis, options)));
+    this.store = opened.join();
+    this.reads = new ReadPool(loop, store, options.cacheBytes(), (_, _) -> {});
+  }
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    int[] values = Stream.of(arguments).skip(2).mapToInt(Integer::parseInt).toArray();
+    boolean isEmpty = !Files.exists(Path.of(arguments[0]));
+    PageBenchmark benchmark = new PageBenchmark(Path.of(arguments[0]), values[0], values[3]);
+    if (isEmpty) {
+      benchmark.fillStore(Path.of(arguments[1]), values[1], values[2]);
+    }
+    benchmark.measurePages();
+    System.exit(0);
+  }
+
+  private void fillStore(Path recordingFile, int paymentsPerBlock, int roundCount)
+      throws IOException, InterruptedException {
+    if (!Files.exists(recordingFile)) {
+      BlockRecording.writeFile(
+          recordingFile, genesis, keys, channelCount, roundCount, paymentsPerBlock);
+    }
+    BlockRecording recording = new BlockRecording(recordingFile);
+    for (int round = 0; round < roundCount; round++) {
+      for (int zone = 0; zone < zoneCount; zone++) {
+        DecodedBlock block = DecodedBlock.decode(recording.readPayload(), store.getKeys());
+        loop.runAndWait(() -> releaseBlock(block));
+      }
+      store.getLog().sync();
+    }
+    loop.runAndWait(store::tick);
+    store.getLog().sync();
+    Thread.sleep(3_000); // The index finishes its merges.
+    System.out.printf(
+        "log: %d bytes a payment%n",
+        store.getLog().getEndPosition() / ((long) roundCount * zoneCount * paymentsPerBlock));
+  }
+
+  private void releaseBlock(DecodedBlock block) {
+    ZoneChain chain = store.getChain(block.getSignedHeader().header().zone());
+    store.appendBlock(chain, block);
+    chain.markSynced(block.id());
+    store.releaseNext(chain);
+  }
+
+  private void measurePages() throws IOException, InterruptedException {
+    CompletableFuture<IndexView> opened = new CompletableFuture<>();
+    loop.runAndWait(() -> opened.complete(store.getIndex().openView()));
+    IndexView view = opened.join();
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    for (int pass = 0; pass < PASS_COUNT; pass++) {
+      long initialCalls = readIoCounter("syscr");
+      long initialHeapBytes = threads.getCurrentThreadAllocatedBytes();
+      long initialCpuNanos = threads.getCurrentThreadCpuTime();
+      long pageBytes = 0;
+      for (int page = 0; page < PASS_PAGE_COUNT; page++) {
+        pageBytes += readLastStates(view, WARM_PAGE_SIZE).length;
+      }
+      System.out.printf(
+          "warm page of %d: %d us of CPU, %d read calls, %d KB allocated, %d bytes%n",
+          WARM_PAGE_SIZE,
+          (threads.getCurrentThreadCpuTime() - initialCpuNanos) / PASS_PAGE_COUNT / 1_000,
+          (readIoCounter("syscr") - initialCalls) / PASS_PAGE_COUNT,
+          (threads.getCurrentThreadAllocatedBytes() - initialHeapBytes) / PASS_PAGE_COUNT / 1_000,
+          pageBytes / PASS_PAGE_COUNT);
+    }
+    long diskBytes = 0;
+    long cpuNanos = 0;
+    long elapsedNanos = 0;
+    for (int page = 0; page < COLD_PAGE_COUNT; page++) {
+      evictFiles();
+      diskBytes -= readIoCounter("read_bytes");
+      cpuNanos -= threads.getCurrentThreadCpuTime();
+      elapsedNanos -= System.nanoTime();
+      readLastStates(view, COLD_PAGE_SIZE);
+      elapsedNanos += System.nanoTime();
+      cpuNanos += threads.getCurrentThreadCpuTime();
+      diskBytes += readIoCounter("read_bytes");
+    }
+    System.out.printf(
+        "cold page of %d: %d KB from the disk, %d us of CPU, %d us elapsed%n",
+        COLD_PAGE_SIZE,
+        diskBytes / COLD_PAGE_COUNT / 1_000,
+        cpuNanos / COLD_PAGE_COUNT / 1_000,
+        elapsedNanos / COLD_PAGE_COUNT / 1_000);
+  }
+
+  private byte[] readLastStates(IndexView view, int stateCount) {
+    int zone = random.nextInt(zoneCount);
+    Address channel = ScriptedZone.getChannel(zone, random.nextInt(channelCount));
+    HistoryReader history =
+        new HistoryReader(
+            reads.openReader(zone, view),
+            new StoreContext(
+                new Environment(loop, null, null, null, null),
+                null,
+                store,
+                null,
+                reads,
+                null,
+                null));
+    long head = history.findStateHead(channel);
+    List<StateRecord> states = new ArrayList<>();
+    // A slow page ends early.
+    for (long from = Math.max(1, head - stateCount + 1); from + states.size() <= head; ) {
+      states.addAll(
+          history
+              .readStates(
+                  new PageQuery(channel, from + states.size(), stateCount - states.size(), null))
+              .states());
+    }
+    return QueryTopics.STATE_PAGE.encode(new StatePage(states, head));
+  }
+
+  /** Removes the store's files, and no others, from the page cache. */
+  private void evictFiles() throws IOException, InterruptedException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none")
+            .inheritIO()
+            .start()
+            .waitFor();
+      }
+    }
+  }
+
+  private static long readIoCounter(String name) throws IOException {
+    return Files.readAllLines(Path.of("/proc/thread-self/io")).stream()
+        .filter(line -> line.startsWith(name))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
+  }
+}
