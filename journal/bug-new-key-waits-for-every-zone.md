@@ -1,4 +1,6 @@
-# A new key cannot pay while another zone is silent with its watchtowers (open)
+# A key without a home zone cannot pay while another zone is silent with its watchtowers (open)
+
+New keys [have a home zone](home-zone.md), and no longer wait. This entry holds for the keys of earlier releases, and for a key that has left its home.
 
 **Found by** a model-run review of the known faults.
 
@@ -11,6 +13,6 @@ It lasts until they answer, or the ledger shows them as lost. A zone that is dow
 Passing over a zone only if the ledger shows no deposit of the key there was built too. On real processes, a copy that a payment had funded still made it pay twice.
 That entry lists what a safe fix needs: a claim with which a copy registers its channel on the ledger.
 
-**Test.** `TwoZoneKeyTest.generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown` and "pays with a generated key" in `moves-and-exits.test.ts` are expected to fail.
-The simulation's `Progress` required the unsafe payment (seed 305), and now lets a
+**Test.** `TwoZoneKeyTest.generatedKeyWithoutAHomeZonePaysWhileAnotherZoneAndItsWatchtowersAreDown` and "pays with a generated key" in `moves-and-exits.test.ts` are expected to fail.
+The simulation's `Progress` required the unsafe payment (seed 305), and now lets such a
 wallet without a payment wait beside a zone whose history is lost, as it does a restored one.

@@ -12,4 +12,4 @@ Nothing was tried for the second kind, whose wait prevents a false `abandoned`.
 
 **Possible fix.** Let an owner void a sequence at its zone, which decides every transfer for it at once. That needs a new zone rule.
 
-**Test.** `SimulationTest.decidesATimedOutFirstPaymentBesideALostZone` and `decidesARestoredWalletsPaymentAboveItsBalance` run those two seeds, and are expected to fail. A change to the servers alters what a seed does, and may need new ones.
+**Test.** The two tests of `CancellationTest` build these cases, and are expected to fail.

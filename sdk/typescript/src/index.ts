@@ -38,7 +38,7 @@ export {
   Transfer,
 } from './protocol/channel-types.js';
 export type { ExitView } from './protocol/claims.js';
-export { SigningKey } from './protocol/ed25519.js';
+export { type KeyOptions, SigningKey } from './protocol/ed25519.js';
 export { AuditProof, type Currency, Genesis, LedgerHead } from './protocol/ledger-types.js';
 export { Delegation } from './protocol/signing.js';
 export { Verifier } from './protocol/verifier.js';

@@ -66,7 +66,34 @@ test('a seed phrase detects a mistyped, swapped or missing word', () => {
   assert.equal(parseSeedPhrase(` ${words.join('\n').toUpperCase()} `).publicKey, key.publicKey);
   assert.throws(() => parseSeedPhrase(words.with(2, 'abandn').join(' ')), /word 3 is not/);
   assert.throws(() => parseSeedPhrase(words.with(2, 'ability').join(' ')), /checksum is wrong/);
-  assert.throws(() => parseSeedPhrase(words.slice(1).join(' ')), /expected 24 words, got 23/);
+  assert.throws(() => parseSeedPhrase(words.slice(1).join(' ')), /expected 24 or 25 words, got 23/);
+});
+
+test('keys agree with the shared vectors', async () => {
+  const { keys, invalid } = readJson('test-vectors/keys.json') as {
+    keys: { key_file: { home_zone?: number }; phrase: string }[];
+    invalid: { content: unknown; error: string }[];
+  };
+  for (const { key_file: keyFile, phrase } of keys) {
+    const { key, zone = -1, networkId = '' } = await parseKeyFile(JSON.stringify(keyFile));
+    assert.deepEqual(JSON.parse(await formatKeyFile({ key, zone, networkId })), keyFile);
+    assert.equal(formatSeedPhrase(key), phrase);
+    assert.equal(parseSeedPhrase(phrase).publicKey, key.publicKey);
+    assert.equal(parseSeedPhrase(phrase).homeZone, keyFile.home_zone);
+  }
+  for (const { content, error } of invalid)
+    await assert.rejects(
+      parseKeyFile(typeof content === 'string' ? content : JSON.stringify(content)),
+      new RegExp(error),
+    );
+});
+
+test('a key with a home zone exports no seed, and a wallet cannot revoke its own key', async () => {
+  const key = SigningKey.generate({ homeZone: 1 });
+  assert.throws(() => key.exportSeed(), /use formatSeedPhrase/);
+  const wallet = await nereid.openWallet({ key, store: new MemoryStore() });
+  assert.equal(wallet.zone, 1);
+  await assert.rejects(wallet.revokeDelegate(key.publicKey), /create a new wallet/);
 });
 
 test('a key is read from each of its formats, and no error quotes the seed', async () => {

@@ -57,7 +57,7 @@ export class Nereid {
     return Wallet.open(this.#network, options);
   }
 
-  /** Opens a wallet on a new device. It finds the key's zone, and fails if the key has no channel. */
+  /** Opens a wallet on a new device. It finds the key's zone, and fails if a key without a home has no channel. */
   restoreWallet(restore: RestoreOptions, options: CallOptions = {}): Promise<Wallet> {
     return restoreWallet(this.#network, restore, options);
   }

@@ -5,12 +5,18 @@ import { bytesToNumberLE } from '@noble/curves/utils.js';
 import { concatBytes, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
 import { BoundedCache } from '../bounded-cache.js';
 import { type Bytes, encodeHex } from '../encoding/bytes.js';
-import type { Hex } from '../encoding/primitives.js';
-import { InputError } from '../errors.js';
+import { struct } from '../encoding/codec.js';
+import { hash, type Hex, u32 } from '../encoding/primitives.js';
+import { describeValue, InputError } from '../errors.js';
+import { hashMessage, Tag } from './messages.js';
 
 const { p: FIELD_ORDER, n: GROUP_ORDER } = ed25519.Point.CURVE();
 const Y_MASK = 2n ** 255n - 1n;
 const PKCS8_PREFIX = hexToBytes('302e020100300506032b657004220420');
+
+/** One word of a seed phrase holds it. */
+const MAX_HOME_ZONE = 2047;
+const KeyDerivation = struct({ seed: hash, homeZone: u32 });
 
 const readY = (point: Uint8Array): bigint => bytesToNumberLE(point) & Y_MASK;
 const SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => readY(hexToBytes(point)));
@@ -69,42 +75,65 @@ export async function verifySignature(publicKey: Hex, message: Bytes, signature:
 /** The keys that this process has generated, and for which it has opened no wallet yet. */
 export const unusedKeys = new WeakSet<SigningKey>();
 
-/** An Ed25519 private key. Logging or serializing it does not reveal the seed. */
+/** The seed of each key, for the key file and the seed phrase, which store it with the home zone. */
+export const seedsByKey = new WeakMap<SigningKey, Hex>();
+
+export interface KeyOptions {
+  /** The zone of the key's wallet. A delegate's or a ledger account's key needs none. */
+  readonly homeZone?: number;
+}
+
+/**
+ * An Ed25519 private key. Logging or serializing it does not reveal the seed.
+ *
+ * A wallet's key has a home zone (docs/payments.md). It is derived from its seed and that zone, and nothing
+ * returns the derived secret, so no copy of the key can lose or change its home.
+ */
 export class SigningKey {
   readonly publicKey: Hex;
-  readonly #seed: Uint8Array;
+  readonly homeZone: number | undefined;
+  readonly #secret: Uint8Array;
   #nativeKey: Promise<CryptoKey | undefined> | undefined;
 
-  private constructor(seed: Uint8Array) {
-    this.#seed = seed;
-    this.publicKey = encodeHex(ed25519.getPublicKey(seed));
+  private constructor(seed: Hex, homeZone: number | undefined) {
+    if (homeZone !== undefined && !(Number.isInteger(homeZone) && homeZone >= 0 && homeZone <= MAX_HOME_ZONE))
+      throw new InputError(`expected 0 to ${MAX_HOME_ZONE}, got ${describeValue(homeZone)}`, 'home_zone');
+    this.homeZone = homeZone;
+    this.#secret = hexToBytes(
+      homeZone === undefined ? seed : hashMessage(Tag.HOME_KEY, KeyDerivation, { seed, homeZone }),
+    );
+    this.publicKey = encodeHex(ed25519.getPublicKey(this.#secret));
+    seedsByKey.set(this, seed);
   }
 
-  static generate(): SigningKey {
-    const key = new SigningKey(randomBytes(32));
+  static generate({ homeZone }: KeyOptions = {}): SigningKey {
+    const key = new SigningKey(encodeHex(randomBytes(32)), homeZone);
     unusedKeys.add(key);
     return key;
   }
 
-  /** `seed` is the 32-byte seed of RFC 8032 in hexadecimal. */
-  static fromSeed(seed: Hex): SigningKey {
+  /** `seed` is 32 bytes in hexadecimal. Without `homeZone`, it is the seed of RFC 8032. */
+  static fromSeed(seed: Hex, { homeZone }: KeyOptions = {}): SigningKey {
     if (!/^[0-9a-f]{64}$/i.test(seed)) throw new InputError('expected 64 hexadecimal digits', 'seed');
-    return new SigningKey(hexToBytes(seed));
+    return new SigningKey(seed.toLowerCase(), homeZone);
   }
 
+  /** Throws for a key with a home zone, which its seed alone would not restore. */
   exportSeed(): Hex {
-    return encodeHex(this.#seed);
+    if (this.homeZone !== undefined)
+      throw new InputError(`it has home zone ${this.homeZone}; use formatSeedPhrase or formatKeyFile`, 'key');
+    return encodeHex(this.#secret);
   }
 
   async sign(message: Bytes): Promise<Hex> {
     const nativeKey = await (this.#nativeKey ??= importNativeKey(
       'pkcs8',
-      concatBytes(PKCS8_PREFIX, this.#seed),
+      concatBytes(PKCS8_PREFIX, this.#secret),
     ));
     return encodeHex(
       nativeKey
         ? new Uint8Array(await crypto.subtle.sign('Ed25519', nativeKey, message))
-        : ed25519.sign(message, this.#seed),
+        : ed25519.sign(message, this.#secret),
     );
   }
 }

@@ -10,6 +10,7 @@ export const Tag = {
   STATE: 0x03,
   INITIAL_STATE: 0x04,
   CREDIT_STATE: 0x05,
+  HOME_KEY: 0x09,
 
   BLOCK_HEADER: 0x10,
   BOOKS: 0x11,

@@ -42,12 +42,17 @@ export async function depositOnce(
     nonce: hashBytes(utf8Encoder.encode(spelling)),
   });
   const newOrder = createOrder(zone, checkReference(reference));
-  const { zones } = (await ledger.getHead(options)).summary;
+  const [
+    {
+      summary: { zones },
+    },
+    exit,
+  ] = await Promise.all([ledger.getHead(options), ledger.findExit(channel.address, options)]);
+  const isSealed = (index: number) => (zones[index]?.sealedAt ?? 0n) > 0n;
   const spellings = listSpellings(reference).concat(findMisdecodedText(reference) ?? []);
-  const candidates = zones.flatMap((_, candidateZone) =>
-    spellings.map((spelling) => createOrder(candidateZone, spelling)),
-  );
-  const findEarlierOrder = async () => {
+  const listCandidates = () =>
+    zones.flatMap((_, candidateZone) => spellings.map((spelling) => createOrder(candidateZone, spelling)));
+  const findEarlierOrder = async (candidates = listCandidates()) => {
     const inclusions = await mapConcurrently(candidates, (order) =>
       ledger.waitForDepositDecision(computeDepositId(order), order.account, options),
     );
@@ -69,13 +74,21 @@ export async function depositOnce(
       return order;
     }
   };
-  const [foundOrder, exit] = await Promise.all([
-    findEarlierOrder(),
-    ledger.findExit(channel.address, options),
-  ]);
+  const { homeZone } = keyChannels;
+  const isOpenHome = zone === homeZone && !exit && !isSealed(zone);
+  const foundOrder = await findEarlierOrder(isOpenHome ? [newOrder] : undefined);
   if (!foundOrder) {
-    if ((zones[zone]?.sealedAt ?? 0n) > 0n) throw new ZoneSealedError(zone);
+    if (isSealed(zone)) throw new ZoneSealedError(zone);
     if (exit) throw new NereidError(`${channel.address} has an exit. Deposit to a wallet in another zone`);
+    // Away from its open home channel, a key could not spend the deposit.
+    if (homeZone !== undefined && homeZone !== zone && !isSealed(homeZone)) {
+      const home = formatAddress(homeZone, publicKey);
+      if (((await ledger.findExit(home, options))?.phase ?? 'queued') === 'queued') {
+        throw new NereidError(
+          `the key's home channel ${home} in zone ${homeZone} is open; exit it before a deposit in zone ${zone}, or create a new wallet`,
+        );
+      }
+    }
   }
 
   const earlierOrder = foundOrder ?? (await submitOrder());

@@ -1,5 +1,5 @@
 import type { Channel } from '../client/channel.js';
-import type { CallOptions } from '../client/deadline.js';
+import { type CallOptions, sleep } from '../client/deadline.js';
 import { buildReceipt } from '../client/entries.js';
 import { hasErrorCode } from '../client/http.js';
 import { Ledger, pollLedger } from '../client/ledger.js';
@@ -14,6 +14,9 @@ import { type CreditSource, fetchMissingCredits } from './credit-fetcher.js';
 import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { WalletState } from './wallet-state.js';
 import { checkUnpaidWithdrawals } from './withdrawals.js';
+
+/** How long a refresh waits for the zone before it also asks each watchtower. */
+const WATCHTOWER_DELAY_MILLIS = 1000;
 
 export interface ExitParts {
   readonly network: Network;
@@ -55,10 +58,15 @@ export class ChannelExit {
     return network.runCall({ ...options, timeoutMillis }, async (signal) => {
       const nodes = network.getZone(zone);
       const watchtowers = keyChannels.listStaleChannels(zone, state);
-      const fromWatchtowers = Promise.allSettled(watchtowers.map((source) => source.getEvidence({ signal })));
+      const fromZone = channel.getEvidence({ signal });
+      const delay = sleep(Math.min(WATCHTOWER_DELAY_MILLIS, timeoutMillis / 4), signal, 'the zone is silent');
+      const isZoneAnswered = Promise.race([fromZone.then(() => true), delay]).catch(() => false);
+      const fromWatchtowers = isZoneAnswered.then((isAnswered) =>
+        isAnswered ? [] : Promise.allSettled(watchtowers.map((source) => source.getEvidence({ signal }))),
+      );
       try {
         // The zone's answer is the newest.
-        await channel.getEvidence({ signal });
+        await fromZone;
         return { channel, nodes: nodes.replicas };
       } catch {
         // No failure of a server may prevent an exit.

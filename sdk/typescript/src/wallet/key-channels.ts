@@ -42,6 +42,10 @@ export class KeyChannels {
     private readonly key: SigningKey,
   ) {}
 
+  get homeZone(): number | undefined {
+    return this.key.homeZone;
+  }
+
   /** Its reads reflect every final payment, or fail. */
   getChannel(zone: number): Channel {
     const channel =

@@ -11,12 +11,15 @@ import type { WalletState } from './wallet-state.js';
  * Finds the key's payments in other zones. A key pays from one channel at a time, so a channel that pays
  * needs no search for further ones: only one that is about to start, or is closed (docs/payments.md).
  * A search needs an answer about every zone, since a copy of the key may have paid in any.
+ *
+ * A key's home channel counts as paying from the start: every copy of the key knows its home, and signs
+ * nothing elsewhere until that channel is closed. While it is open, nothing can be found.
  */
 export class OtherChannels {
   /** Names the zones that block the search. */
   failure: TimeoutError | undefined;
   readonly #zone: number;
-  /** For each open channel, whether it has a payment or a `FirstPaymentFlag`. */
+  /** For each open channel, whether it has a payment or a `FirstPaymentFlag`, or is the key's home. */
   readonly #hasPaid = new Map<number, boolean>();
   #isOwnFlagSet = false;
   #hasSearchedAfterFlag = false;
@@ -31,7 +34,7 @@ export class OtherChannels {
 
   /** Whether the next transfer needs `setOwnFlag`, and a search after it. */
   needsSearchAfterFlag(): boolean {
-    return this.state.sequence === 0n && !this.#hasSearchedAfterFlag;
+    return !this.#isHomeChannel() && this.state.sequence === 0n && !this.#hasSearchedAfterFlag;
   }
 
   /** Whether `findDebits` reads another zone for a reference. */
@@ -103,7 +106,12 @@ export class OtherChannels {
     for (const zone of this.#hasPaid.keys()) this.#forgetChannel(zone);
   }
 
+  #isHomeChannel(): boolean {
+    return this.#zone === this.keyChannels.homeZone;
+  }
+
   #needsSearch(): boolean {
+    if (this.#isHomeChannel()) return this.#isOwnChannelClosed();
     const { earlierZones, isSearchFinal } = this.state;
     return !earlierZones || !(isSearchFinal || this.#hasStartedPaying()) || this.#isOwnChannelClosed();
   }
@@ -151,7 +159,7 @@ export class OtherChannels {
     }
     // A slower, earlier read must not undo a later one.
     if (phase === 'open' && !this.#hasPaid.get(zone))
-      this.#hasPaid.set(zone, hasPaid === true || isFlagged === true);
+      this.#hasPaid.set(zone, hasPaid === true || isFlagged === true || zone === this.keyChannels.homeZone);
     return phase === 'open';
   }
 

@@ -22,7 +22,7 @@ export interface RestoreOptions {
   readonly evidence?: string;
 }
 
-/** Opens a wallet from its key, after asking every zone's watchtowers for the key's channels. */
+/** Opens a wallet from its key. Unless its home channel is open, it asks every zone's watchtowers for its channels. */
 export async function restoreWallet(
   network: Network,
   { key, store, zone: givenZone, evidence }: RestoreOptions,
@@ -35,6 +35,14 @@ export async function restoreWallet(
       const knownZone =
         givenZone ??
         (evidence === undefined ? undefined : parseAddress(parseEvidenceFile(evidence).address).zone);
+      const { homeZone } = key;
+      if (
+        homeZone !== undefined &&
+        (knownZone === undefined
+          ? !(await isChannelClosed(network, key, homeZone, signal))
+          : knownZone === homeZone)
+      )
+        return { zone: homeZone, earlierZones: undefined };
       const listedZones = await tryWithin(WATCHTOWER_TIMEOUT_MILLIS, (readSignal) =>
         network.topology.fetchZones(readSignal),
       );
@@ -79,6 +87,23 @@ export async function restoreWallet(
     await wallet.close();
     throw error;
   }
+}
+
+/** Returns whether the key's channel in `zone` has an exit, or the zone is sealed. Without an answer, it is false. */
+async function isChannelClosed(
+  network: Network,
+  key: SigningKey,
+  zone: number,
+  signal: AbortSignal,
+): Promise<boolean> {
+  await network.topology.requireZone(zone, 'key', signal);
+  const { phase } = await new KeyChannels(network, key).readStanding(zone, false, signal);
+  if (phase !== 'silent') return phase !== 'open';
+  const options = { signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS };
+  return (
+    network.isKnownSealed(zone) ||
+    (await ignoreTimeout(listZonesWithoutExit(network, key, [zone], options), signal))?.length === 0
+  );
 }
 
 /** Like `checkZones`, but waits for the silent zones if the key has left every channel that it finds. */

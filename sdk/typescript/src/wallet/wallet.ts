@@ -44,7 +44,8 @@ const refundKeyText = createStringCodec(56);
 
 export interface WalletOptions {
   readonly key: SigningKey;
-  readonly zone: number;
+  /** Default: the key's home zone. */
+  readonly zone?: number;
   readonly store: WalletStore;
 }
 
@@ -113,10 +114,11 @@ export class Wallet extends Channel {
   /** Applications call `Nereid.openWallet`. */
   static async open(
     network: Network,
-    { key, zone, store }: WalletOptions,
+    { key, zone = key.homeZone, store }: WalletOptions,
     earlierZones?: readonly number[],
   ): Promise<Wallet> {
     try {
+      if (zone === undefined) throw new InputError('it is missing, and the key has no home zone', 'zone');
       const state = new WalletState(
         store,
         network.verifier.networkId,
@@ -128,8 +130,11 @@ export class Wallet extends Channel {
 
       // A stored head proves an added zone, so that its wallet opens offline with an old `client.json`.
       if (!state.keysHead?.summary.zones[zone]) await network.topology.requireZone(zone, 'zone', undefined);
-      // A new key has no other channel.
-      if (unusedKeys.delete(key)) earlierZones ??= [];
+      // A new key has no other channel, and one with a home zone has none that predates the first-payment flag.
+      if (unusedKeys.delete(key) || key.homeZone !== undefined) earlierZones ??= [];
+      // The home channel pays without a flag, and may be funded at any time, so no search rules it out.
+      if (key.homeZone !== undefined && key.homeZone !== zone && state.sequence === 0n)
+        earlierZones = [...(earlierZones ?? []), key.homeZone];
       await (earlierZones ? state.addEarlierZones(earlierZones) : state.save());
       return new Wallet(network, key, state);
     } catch (error) {
@@ -349,6 +354,12 @@ export class Wallet extends Channel {
 
   /** Ends the reads and streams of the public key `delegate` for good. It is safe to repeat. */
   async revokeDelegate(delegate: Hex, options: CallOptions = {}): Promise<void> {
+    if (delegate.toLowerCase() === this.#key.publicKey) {
+      throw new InputError(
+        `${delegate} is this wallet's own key, which cannot be revoked. If a copy of it is lost or stolen, create a new wallet and pay the whole balance to it`,
+        'delegate',
+      );
+    }
     const order = { key: this.#key, channel: this.address, delegate };
     await this.runCall(options, (signal) => submitRevocation(this.network, order, signal));
   }

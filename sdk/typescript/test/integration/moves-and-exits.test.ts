@@ -17,6 +17,7 @@ import {
 } from '../../src/index.js';
 import { loadClient, loadKey } from '../../src/node/index.js';
 import { IndexedOutcome } from '../../src/protocol/api-types.js';
+import { Revocation, signRevocation } from '../../src/protocol/signing.js';
 import { expectFailure } from '../support/expected-failure.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../support/test-wallets.js';
@@ -229,7 +230,7 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
       assert.deepEqual([balanceInOutage, await shop.getBalance()], [140n, 210n]);
     });
 
-  test('pays with a generated key while another zone and its watchtowers are unreachable', () =>
+  test('pays with a generated key without a home zone while another zone and its watchtowers are unreachable', () =>
     expectFailure('journal/bug-new-key-waits-for-every-zone.md', async () => {
       const key = SigningKey.generate();
       const { rent } = await createPayer();
@@ -257,7 +258,14 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     const { rent } = await createPayer();
     const fault = createFault(new RegExp(`${formatAddress(1, key.publicKey)}$`));
     const payer = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
-    await (await moveKey(key)).revokeDelegate(key.publicKey);
+    const { address: channel } = await moveKey(key);
+    const flag = await signRevocation(key, { networkId: nereid.networkId, channel, delegate: key.publicKey });
+    const response = await fetch(`${(await cluster.waitForLeader(1)).url}/v1/revocations`, {
+      method: 'POST',
+      headers: { 'content-type': 'application/json' },
+      body: JSON.stringify(Revocation.toJson(flag)),
+    });
+    assert.equal(response.status, 200);
     assertStatus(await payer.pay(rent, { timeoutMillis: 20_000 }), 'not_sent');
   });
 

@@ -111,7 +111,10 @@ export class TestCluster {
    * Starts a network as an operator does: `nereid init`, then `nereid node` on each host. It has TLS and a
    * gateway. With `usesZoneServers`, three processes run all replicas.
    */
-  static startDeployment(zoneCount: number, { usesZoneServers = false } = {}): Promise<TestCluster> {
+  static startDeployment(
+    zoneCount: number,
+    { usesZoneServers = false, blockIntervalMillis = 250 } = {},
+  ): Promise<TestCluster> {
     return TestCluster.#start(async (cluster) => {
       cluster.#environment.NEREID_PASSPHRASE = PASSPHRASE;
       const subnet = chooseLoopbackSubnet();
@@ -121,7 +124,7 @@ export class TestCluster {
         currency: { code: 'USD', decimals: 2 },
         treasury_balance: 100_000_000_000,
         bond: 1_000_000_000,
-        block_interval_millis: 250,
+        block_interval_millis: blockIntervalMillis,
         challenge_window: 60,
         fallback_window: 120,
         https_on_loopback: true,

@@ -1,5 +1,13 @@
 // The development cluster's two demonstration accounts. Their keys are unencrypted in localStorage.
-import { IndexedDbStore, MemoryStore, type Nereid, SigningKey, type Wallet } from '@nereid/sdk';
+import {
+  formatSeedPhrase,
+  IndexedDbStore,
+  MemoryStore,
+  type Nereid,
+  parseKeyFile,
+  SigningKey,
+  type Wallet,
+} from '@nereid/sdk';
 import { PaymentTracker } from './payment-tracker.js';
 
 export type Role = 'shopper' | 'shop';
@@ -34,30 +42,30 @@ export function replaceAccount(client: Nereid, role: Role): void {
 
 async function openWallet(client: Nereid, role: Role) {
   const name = getStorageKey(client, role);
-  let newKey: SigningKey | undefined;
   if (localStorage.getItem(name) === null) {
     const zone = chooseZone(role, await client.ledger.listOpenZones());
     if (localStorage.getItem(name) === null) {
-      localStorage.setItem(`${name}:zone`, String(zone));
-      newKey = SigningKey.generate();
-      localStorage.setItem(name, newKey.exportSeed());
+      localStorage.setItem(name, formatSeedPhrase(SigningKey.generate({ homeZone: zone })));
     }
   }
-  const { key, zone } = readAccount(client, role);
-  return client.openWallet({ key: newKey ?? key, zone, store: await IndexedDbStore.open(key.publicKey) });
+  const { key, zone } = await readAccount(client, role);
+  return client.openWallet({ key, zone, store: await IndexedDbStore.open(key.publicKey) });
 }
 
 /** Opens the account of `role` for reading, if it exists. It needs no lock, so any tab can. */
 export async function openReader(client: Nereid, role: Role): Promise<Wallet | undefined> {
   if (localStorage.getItem(getStorageKey(client, role)) === null) return undefined;
-  return client.openWallet({ ...readAccount(client, role), store: new MemoryStore() });
+  return client.openWallet({ ...(await readAccount(client, role)), store: new MemoryStore() });
 }
 
-function readAccount(client: Nereid, role: Role) {
+async function readAccount(client: Nereid, role: Role) {
   const name = getStorageKey(client, role);
+  const { key } = await parseKeyFile(localStorage.getItem(name) ?? '');
   return {
-    key: SigningKey.fromSeed(localStorage.getItem(name) ?? ''),
-    zone: Number(localStorage.getItem(`${name}:zone`) ?? chooseZone(role, [...client.genesis.zones.keys()])),
+    key,
+    zone:
+      key.homeZone ??
+      Number(localStorage.getItem(`${name}:zone`) ?? chooseZone(role, [...client.genesis.zones.keys()])),
   };
 }
 

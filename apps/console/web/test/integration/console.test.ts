@@ -4,7 +4,7 @@ import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { MemoryStore, Nereid, SigningKey } from '@nereid/sdk';
+import { MemoryStore, Nereid, parseSeedPhrase } from '@nereid/sdk';
 import { build } from 'esbuild';
 import jsqr from 'jsqr';
 import {
@@ -468,11 +468,11 @@ test('a partial refund is shown, and the rest can be refunded', async () => {
     .getByRole('region', { name: 'Payments to the shop' })
     .getByRole('row', { name: '4.00 USD' });
   const reference = await row.getByRole('cell').nth(1).innerText();
-  const seed = await page.evaluate(
+  const phrase = await page.evaluate(
     () => Object.entries(localStorage).find(([name]) => name.endsWith(':shop'))?.[1] as string,
   );
   const nereid = new Nereid(cluster.clientJson, { timeoutMillis: 120_000 });
-  const copy = await nereid.openWallet({ key: SigningKey.fromSeed(seed), zone: 0, store: new MemoryStore() });
+  const copy = await nereid.openWallet({ key: parseSeedPhrase(phrase), store: new MemoryStore() });
   const { entries } = await copy.credits.getPage({ reference: reference.trim() });
   assert.ok(entries[0]?.receipt);
   await copy.refund({ receipt: entries[0].receipt, amount: 150n, key: 'part' });

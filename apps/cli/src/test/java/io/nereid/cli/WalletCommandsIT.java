@@ -9,12 +9,14 @@ import io.nereid.client.merchant.WebhookEvent;
 import io.nereid.client.merchant.WebhookSecret;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
 import java.awt.image.BufferedImage;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -201,6 +203,9 @@ class WalletCommandsIT {
                 .get("entries"))
         .hasSize(1);
 
+    String ownAddress = runCommand(0, "wallet address -w @restored").get("address").asString();
+    assertThat(runCommand(1, "wallet revoke " + restored + " " + ownAddress).toString())
+        .contains("create a new wallet");
     runCommand(0, "wallet revoke " + restored + " " + accountant);
     runCommand(1, "wallet balance -w @accountant --delegation @delegation.json");
 
@@ -338,10 +343,27 @@ class WalletCommandsIT {
     runCommand(0, "wallet pay -w @phone " + shop + " 3 -r order");
     runCommand(0, "wallet export -w @phone --phrase @phone.txt");
     runCommand(1, "wallet export -w @shop --phrase @phone.txt");
-    createWallet("unused", 0, null);
+    String unused = createWallet("unused", 0, null);
     runCommand(0, "wallet export -w @unused --phrase @unused.txt");
 
-    runCommand(1, "wallet restore -w @tablet --key @unused.txt" + network);
+    assertThat(Files.readString(directory.resolve("phone.txt")).strip().split(" ")).hasSize(25);
+    assertThat(
+            runCommand(0, "wallet restore -w @empty --key @unused.txt" + network)
+                .get("address")
+                .asString())
+        .isEqualTo(unused);
+    // The phrase of a key without a home zone names no zone, so its restore needs a channel.
+    SecretFiles.write(
+        directory.resolve("old.txt"),
+        ("abandon ".repeat(23) + "art").getBytes(StandardCharsets.UTF_8));
+    runCommand(1, "wallet restore -w @tablet --key @old.txt" + network);
+    runCommand(0, "wallet restore -w @old --key @old.txt --zone 1" + network);
+    runCommand(0, "wallet deposit -w @old 2");
+    assertThat(
+            runCommand(0, "wallet restore -w @old-copy --key @old.txt" + network)
+                .get("decimal_balance")
+                .asString())
+        .isEqualTo("2.00");
     assertThat(
             runCommand(0, "wallet restore -w @tablet --key @phone.txt" + network)
                 .get("address")

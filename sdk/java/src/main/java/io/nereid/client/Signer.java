@@ -43,6 +43,11 @@ public record Signer(Hash networkId, Address address, SigningKey key) {
 
   /** Returns the order that ends the reads of {@code delegate}, once the zone has it. */
   public Revocation signRevocation(PublicKey delegate) {
+    if (delegate.equals(address.key())) {
+      throw new IllegalArgumentException(
+          "the delegate is this wallet's own key, %s, which cannot be revoked. If a copy of it is lost or stolen, create a new wallet and pay the whole balance to it"
+              .formatted(delegate));
+    }
     return Revocation.sign(new Revocation.Terms(networkId, address, delegate), key);
   }
 }

@@ -47,7 +47,10 @@ public record WalletDirectory(Path path) {
     }
   }
 
-  /** Creates a wallet with a new key, which is encrypted unless {@code passphrase} is null. */
+  /**
+   * Creates a wallet with a new key whose home is {@code zone}. The key is encrypted unless {@code
+   * passphrase} is null.
+   */
   public static WalletDirectory create(
       Path path, ClientConfig config, int zone, char @Nullable [] passphrase) {
     SecureRandom random = new SecureRandom();
@@ -56,12 +59,10 @@ public record WalletDirectory(Path path) {
         KeyFile.create(
             config.genesis().computeNetworkId(),
             zone,
-            SigningKey.generate(random),
+            SigningKey.generate(random, zone),
             passphrase,
             random);
-    WalletDirectory directory = create(path, config, keyFile);
-    WalletStore.markKeyGenerated(new LocalDisk(path.resolve(Wallet.STORE_NAME)), keyFile.address());
-    return directory;
+    return create(path, config, keyFile);
   }
 
   /** Creates a wallet for an existing key. It never replaces a wallet. */

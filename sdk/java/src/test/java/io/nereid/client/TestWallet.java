@@ -13,9 +13,11 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,6 +34,7 @@ public final class TestWallet implements Connection {
   private final int zone;
   private final SigningKey key;
   private final Host host;
+  private final List<HttpRequest> requests = new ArrayList<>();
   private NetworkClient network;
   private AsyncWallet wallet;
   private long receivedBytes;
@@ -71,10 +74,21 @@ public final class TestWallet implements Connection {
     simulation
         .getNetwork()
         .addResponseObserver(
-            response -> receivedBytes += response.client() == host ? response.body().size() : 0);
+            response -> {
+              if (response.client() == host) {
+                receivedBytes += response.body().size();
+                requests.add(response.request());
+              }
+            });
   }
 
-  /** Returns a wallet whose store knows that its key is new, as after {@code Wallet.create}. */
+  /** Returns a wallet whose key has the home {@code zone}, as after {@code Wallet.create}. */
+  public static TestWallet withHomeKey(SimulatedCluster cluster, int zone) {
+    return new TestWallet(
+        cluster, zone, SigningKey.generate(cluster.getSimulation().getRandom(), zone));
+  }
+
+  /** Returns a wallet as an earlier release created it: its store knows that its key is new. */
   public static TestWallet withGeneratedKey(SimulatedCluster cluster, int zone) {
     TestWallet wallet = new TestWallet(cluster, zone);
     WalletStore.markKeyGenerated(wallet.host.getDisk().openDirectory("store"), wallet.getAddress());
@@ -94,6 +108,13 @@ public final class TestWallet implements Connection {
   /** Returns the size of all the response bodies that the wallet has received. */
   public long getReceivedBytes() {
     return receivedBytes;
+  }
+
+  /** Runs {@code action}, and returns the path of each request that a server answered meanwhile. */
+  public List<String> recordRequests(Runnable action) {
+    requests.clear();
+    action.run();
+    return requests.stream().map(HttpRequest::path).toList();
   }
 
   public PaymentLookup getPayment(TestWallet recipient, String reference) {

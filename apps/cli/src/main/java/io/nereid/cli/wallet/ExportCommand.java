@@ -52,7 +52,7 @@ final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--phrase",
       paramLabel = "FILE",
-      description = "The key as 24 unencrypted words, to be written on paper.")
+      description = "The key as unencrypted words, to be written on paper.")
   @Nullable Path phraseFile;
 
   @Override

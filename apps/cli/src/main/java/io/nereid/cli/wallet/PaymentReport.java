@@ -43,7 +43,7 @@ record PaymentReport(
         amounts.toDecimal(payment.amount()),
         amounts.currency().code(),
         payment.reference(),
-        debit == null ? null : debit.transfer().id(),
+        result.transferId(),
         debit == null ? null : debit.terms().sequence(),
         result.toReceipt().orElse(null));
   }

@@ -65,7 +65,7 @@ final class RestoreCommand implements Callable<Integer> {
       names = "--zone",
       paramLabel = "N",
       description =
-          "Use the key in this zone. Default: that of the key file, or where the key has a channel.")
+          "Use the key in this zone. Default: that of the key file, or where the key has an open channel.")
   @Nullable Integer zone;
 
   @Override
@@ -164,6 +164,15 @@ final class RestoreCommand implements Callable<Integer> {
     if (zone != null) {
       requireZone(connection, zone);
     }
+    Integer homeZone = key.getHomeZone();
+    if (homeZone != null && (homeZone.equals(zone) || !isHomeClosed(connection, key, homeZone))) {
+      if (zone != null && !homeZone.equals(zone)) {
+        output.printProgress(
+            "The key pays and deposits in zone %d only after its home channel in zone %d has an exit."
+                .formatted(zone, homeZone));
+      }
+      return zone == null ? homeZone : zone;
+    }
     ChannelLocator locator =
         connection.call(
             () ->
@@ -206,6 +215,15 @@ final class RestoreCommand implements Callable<Integer> {
               .formatted(candidate, silentZones));
     }
     return candidate;
+  }
+
+  private boolean isHomeClosed(Connection connection, SigningKey key, int homeZone) {
+    requireZone(connection, homeZone);
+    NetworkClient client = connection.getNetwork();
+    return connection.await(
+        () ->
+            new ChannelLocator(client, key, Deadline.after(client.getLoop(), options.timeout))
+                .checkClosed(homeZone));
   }
 
   private int requireZone(Connection connection, int index) {

@@ -112,6 +112,25 @@ public final class ChannelLocator {
     return selectFirstAnswer(search, fallback);
   }
 
+  /**
+   * Returns whether the key's channel in {@code zone} has an exit, or the zone is sealed. If
+   * neither the zone nor the ledger answers, the result is false.
+   */
+  public CompletableFuture<Boolean> checkClosed(int zone) {
+    ReadCredentials owner = ReadCredentials.ofOwner(zone, key);
+    return queryZone(owner)
+        .thenApply(found -> found.filter(Location::isClosed).isPresent())
+        .exceptionallyCompose(
+            unused ->
+                network
+                    .getLedger()
+                    .findExit(owner.channel(), getServerTimeout())
+                    .thenCombine(
+                        network.getSeals().checkSeal(zone, getServerTimeout()),
+                        (exit, isSealed) -> exit.isPresent() || isSealed))
+        .exceptionally(unused -> false);
+  }
+
   private CompletableFuture<Void> searchRange(
       int startZone, int endZone, IntFunction<CompletableFuture<?>> search) {
     Iterator<Integer> zones = IntStream.range(startZone, endZone).iterator();

@@ -22,6 +22,12 @@ public final class ExpiringOrder {
     this.signer = signer;
   }
 
+  /** Also makes the first signature, at the {@code height} of a head that the caller has read. */
+  public ExpiringOrder(LedgerHttpClient ledger, LongFunction<Claim.Expiring> signer, long height) {
+    this(ledger, signer);
+    this.claim = signer.apply(height);
+  }
+
   /** Like {@link LedgerHttpClient#submit}. Repeat it until the result is {@code DONE}. */
   public CompletableFuture<ClaimResult> submit(Duration timeout) {
     CompletableFuture<Claim.Expiring> signed =

@@ -27,15 +27,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A wallet's private key as a JSON file, which is all that a restore needs. Exactly one of {@code
  * seed} and {@code encryptedSeed} is present.
+ *
+ * @param homeZone present exactly in version 2, which releases that ignore a home zone refuse
  */
 public record KeyFile(
     int version,
     Hash networkId,
     Address address,
+    @Nullable Integer homeZone,
     @Nullable Hash seed,
     @Nullable EncryptedSeed encryptedSeed) {
   public static final String FILE_NAME = "key.json";
-  private static final int VERSION = 1;
+  private static final int HOME_ZONE_VERSION = 2;
 
   /**
    * The seed under ChaCha20-Poly1305, with a key from Argon2id and the address as associated data.
@@ -50,7 +53,12 @@ public record KeyFile(
   }
 
   public KeyFile {
-    Ranges.require("version", version, VERSION, VERSION);
+    Ranges.require("version", version, 1, HOME_ZONE_VERSION);
+    if ((homeZone != null) != (version == HOME_ZONE_VERSION)) {
+      throw new MalformedException(
+          "home_zone is %s in version %d, expected it exactly in version %d"
+              .formatted(homeZone, version, HOME_ZONE_VERSION));
+    }
     if ((seed == null) == (encryptedSeed == null)) {
       throw new MalformedException("a key file has exactly one of seed and encrypted_seed");
     }
@@ -64,8 +72,10 @@ public record KeyFile(
       char @Nullable [] passphrase,
       RandomGenerator random) {
     Address address = new Address(zone, key.getPublicKey());
+    Integer homeZone = key.getHomeZone();
+    int version = homeZone == null ? 1 : HOME_ZONE_VERSION;
     if (passphrase == null) {
-      return new KeyFile(VERSION, networkId, address, key.getSeed(), null);
+      return new KeyFile(version, networkId, address, homeZone, key.getSeed(), null);
     }
     if (passphrase.length == 0) {
       throw new IllegalArgumentException("the passphrase is empty");
@@ -76,9 +86,10 @@ public record KeyFile(
             64 << 10, 3, 4, Hash.generate(random), new Bytes(key.getSeed().toBytes()));
     Bytes ciphertext = new Bytes(runCipher(Cipher.ENCRYPT_MODE, plain, passphrase, address));
     return new KeyFile(
-        VERSION,
+        version,
         networkId,
         address,
+        homeZone,
         null,
         new EncryptedSeed(
             plain.memoryKib, plain.iterations, plain.parallelism, plain.salt, ciphertext));
@@ -107,10 +118,12 @@ public record KeyFile(
         new SigningKey(
             encryptedSeed == null
                 ? Objects.requireNonNull(seed)
-                : decryptSeed(encryptedSeed, passphrase.get(), onWeakKey));
-
+                : decryptSeed(encryptedSeed, passphrase.get(), onWeakKey),
+            homeZone);
     if (!key.getPublicKey().equals(address.key())) {
-      throw new MalformedException("the key file's seed does not belong to its address " + address);
+      throw new MalformedException(
+          "the key file's seed%s does not belong to its address %s"
+              .formatted(homeZone == null ? "" : " with home_zone " + homeZone, address));
     }
     return key;
   }

@@ -162,7 +162,10 @@ public final class WalletStore implements AutoCloseable {
     confirmLatestState();
   }
 
-  /** Records, for the store in {@code directory}, that its key is new and has no other channel. */
+  /**
+   * Records, for the store in {@code directory}, that its key is new and has no other channel. A
+   * key with a home zone needs no such record.
+   */
   public static void markKeyGenerated(Disk directory, Address address) {
     writeMarker(directory, GENERATED_KEY_FILE, address);
   }

@@ -475,7 +475,8 @@ public final class AsyncWallet implements AutoCloseable {
             isSealed ->
                 isSealed
                     ? PaymentResult.ofAbandonment(
-                        result.payment(), AbandonReason.RECIPIENT_ZONE_SEALED, null)
+                            result.payment(), AbandonReason.RECIPIENT_ZONE_SEALED, null)
+                        .withTransferId(result.transferId())
                     : result);
   }
 

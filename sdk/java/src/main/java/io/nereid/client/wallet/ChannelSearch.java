@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Finds the key's channels in other zones. A key pays from one channel at a time, so a channel that
  * pays needs no search: only one that is about to start, or is closed (docs/payments.md). A search
  * needs an answer about every zone, since a copy of the key may have paid in any.
+ *
+ * <p>A key's home channel counts as paying from the start: every copy of the key knows its home,
+ * and signs nothing elsewhere until that channel is closed. While it is open, nothing can be found.
  */
 final class ChannelSearch {
   /** A repeated search must not wait long for an unrelated zone whose watchtowers answer. */
@@ -62,10 +65,22 @@ final class ChannelSearch {
         && (store.getLatestSequence() > 0 || store.getSignedSequence() > 0);
   }
 
+  boolean isHomeChannel() {
+    return owner.key().hasHomeZone(owner.channel().zone());
+  }
+
   boolean needsSearch() {
+    if (isHomeChannel()) {
+      return isOwnChannelClosed();
+    }
     return !store.hasSearchedZones()
         || isOwnChannelClosed()
         || !(store.getZoneSearch().isFinal() || hasStartedPaying());
+  }
+
+  /** Returns whether the key may come from a release that set no flag, and has no search yet. */
+  private boolean mayPredateFlags() {
+    return owner.key().getHomeZone() == null && !store.hasSearchedZones();
   }
 
   CompletableFuture<Void> searchIfNeeded(Deadline deadline) {
@@ -74,7 +89,7 @@ final class ChannelSearch {
 
   CompletableFuture<Void> searchAllZones(Deadline deadline) {
     answeredZones.clear();
-    return searchZones(deadline);
+    return isHomeChannel() ? searchIfNeeded(deadline) : searchZones(deadline);
   }
 
   /** Makes the next search ask every zone, whatever the requests that are in flight return. */
@@ -94,7 +109,7 @@ final class ChannelSearch {
   private CompletableFuture<Void> searchZones(Deadline deadline) {
     ChannelLocator locator =
         new ChannelLocator(
-            network, owner.key(), deadline, store.hasSearchedZones() ? WATCHTOWER_DELAY : null);
+            network, owner.key(), deadline, mayPredateFlags() ? null : WATCHTOWER_DELAY);
     return store.commitAfter(
         locator.forEachZone(
             network.getTopologyFollower().fetchListedZoneCount(deadline.getRemaining()),
@@ -142,7 +157,7 @@ final class ChannelSearch {
    * may be in the zone's log alone. Its first search therefore needs the zone's own answer.
    */
   private CompletableFuture<Boolean> checkUse(Location channel, Deadline deadline) {
-    if (channel.mayHavePaid() && !store.hasSearchedZones()) {
+    if (channel.mayHavePaid() && mayPredateFlags()) {
       return CompletableFuture.completedFuture(true);
     }
     if (!channel.mayHavePaid() && isOwnChannelPaying()) {

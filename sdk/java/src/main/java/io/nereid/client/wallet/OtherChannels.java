@@ -39,7 +39,7 @@ final class OtherChannels {
    */
   private final Set<Integer> lostZones = new HashSet<>();
 
-  /** The zones whose channels have a {@link FirstPaymentFlag}. */
+  /** The zones whose channels have a {@link FirstPaymentFlag}, or are the key's home. */
   private final Set<Integer> flaggedZones = new HashSet<>();
 
   private boolean isOwnFlagSet;
@@ -50,6 +50,13 @@ final class OtherChannels {
     this.owner = owner;
     this.store = store;
     this.search = new ChannelSearch(network, owner, store);
+    Integer homeZone = owner.key().getHomeZone();
+    // The home channel pays without a flag, and may be funded at any time, so no search rules it
+    // out.
+    if (homeZone != null && !search.isHomeChannel() && store.getLatestSequence() == 0) {
+      store.putOtherChannel(new OtherChannel(homeZone, 0, false));
+      flaggedZones.add(homeZone);
+    }
   }
 
   /** Returns whether the key may have a payment in another zone that the store lacks. */
@@ -77,7 +84,8 @@ final class OtherChannels {
 
   /** Returns whether the next transfer needs {@link #setOwnFlag}, and a search after it. */
   boolean needsSearchAfterFlag() {
-    return store.getSignedSequence() == 0
+    return !search.isHomeChannel()
+        && store.getSignedSequence() == 0
         && store.getLatestSequence() == 0
         && !hasSearchedAfterFlag;
   }

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
@@ -59,6 +60,14 @@ final class PaymentCall {
     this.key = payment.toKey();
     this.terms = terms;
     this.priorRefreshCount = priorRefreshCount;
+  }
+
+  /** Ends the call. A result without a debit gets the id by which support finds its transfer. */
+  void complete(PaymentResult outcome) {
+    result.complete(
+        outcome.transferId() != null || transferIds.isEmpty()
+            ? outcome
+            : outcome.withTransferId(Backports.getLast(transferIds)));
   }
 
   PaymentResult createResult(StateRecord record) {

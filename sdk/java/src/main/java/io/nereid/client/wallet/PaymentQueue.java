@@ -127,7 +127,7 @@ final class PaymentQueue implements Pipeline.Listener {
     } else if (transfer != null && transfer.record != null) {
       pipeline.report(call, call.createResult(transfer.record));
     } else {
-      call.result.complete(
+      call.complete(
           transfer != null || wallet.findOrphan(call.key) != null
               ? PaymentResult.ofUnknown(call.payment, cause)
               : PaymentResult.ofNotSent(call.payment, cause));

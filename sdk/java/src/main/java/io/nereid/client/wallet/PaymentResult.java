@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     NOT_SENT}, or if {@link #isFinalityUnknown}
  * @param debit present once the sender's zone has signed
  * @param credit present once the recipient's zone has signed
+ * @param transferId that of the debit or, without one, of the last transfer that this call signed
  */
 public record PaymentResult(
     Status status,
@@ -24,9 +26,29 @@ public record PaymentResult(
     @Nullable AbandonReason reason,
     @Nullable String message,
     @Nullable DebitEvidence debit,
-    @Nullable Countersignature credit) {
+    @Nullable Countersignature credit,
+    @Nullable Hash transferId) {
   private static final String FINALITY_MESSAGE =
       "the recipient's zone has not confirmed its status, so it may already be final";
+
+  public PaymentResult(
+      Status status,
+      Payment payment,
+      boolean duplicate,
+      @Nullable AbandonReason reason,
+      @Nullable String message,
+      @Nullable DebitEvidence debit,
+      @Nullable Countersignature credit) {
+    this(
+        status,
+        payment,
+        duplicate,
+        reason,
+        message,
+        debit,
+        credit,
+        debit == null ? null : debit.transfer().id());
+  }
 
   /** The outcomes that a caller must tell apart. */
   public enum Status {
@@ -73,7 +95,12 @@ public record PaymentResult(
   }
 
   PaymentResult withStatus(Status newStatus) {
-    return new PaymentResult(newStatus, payment, duplicate, reason, message, debit, credit);
+    return new PaymentResult(
+        newStatus, payment, duplicate, reason, message, debit, credit, transferId);
+  }
+
+  PaymentResult withTransferId(@Nullable Hash id) {
+    return new PaymentResult(status, payment, duplicate, reason, message, debit, credit, id);
   }
 
   /**

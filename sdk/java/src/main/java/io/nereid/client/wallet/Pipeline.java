@@ -265,7 +265,7 @@ final class Pipeline {
   /** Store, then report: a caller never holds a receipt that the wallet could lose. */
   void report(PaymentCall call, PaymentResult result) {
     call.decision = result;
-    store.commit(() -> call.result.complete(result));
+    store.commit(() -> call.complete(result));
   }
 
   private void send(TrackedTransfer transfer) {

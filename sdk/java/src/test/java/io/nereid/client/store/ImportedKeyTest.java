@@ -3,10 +3,12 @@ package io.nereid.client.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.SecretFiles;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -14,6 +16,7 @@ import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class ImportedKeyTest {
   /** A test vector of BIP-39. */
@@ -39,6 +42,30 @@ class ImportedKeyTest {
   }
 
   @Test
+  void readsSharedVectors() throws IOException {
+    JsonNode vectors = Json.MAPPER.readTree(Path.of("../../test-vectors/keys.json").toFile());
+    for (JsonNode vector : vectors.get("keys")) {
+      KeyFile file = Json.MAPPER.treeToValue(vector.get("key_file"), KeyFile.class);
+      SigningKey key = importText(vector.get("key_file").toString());
+      String phrase = vector.get("phrase").asString();
+
+      assertThat(
+              KeyFile.create(
+                  file.networkId(), file.address().zone(), key, null, new SecureRandom()))
+          .isEqualTo(file);
+      assertThat(SeedPhrase.format(key)).isEqualTo(phrase);
+      assertThat(importText(phrase).getPublicKey()).isEqualTo(file.address().key());
+      assertThat(importText(phrase).getHomeZone()).isEqualTo(file.homeZone());
+    }
+    for (JsonNode invalid : vectors.get("invalid")) {
+      JsonNode content = invalid.get("content");
+      assertThatThrownBy(
+              () -> importText(content.isString() ? content.asString() : content.toString()))
+          .hasMessageContaining(invalid.get("error").asString());
+    }
+  }
+
+  @Test
   void rejectsMistypedPhrase() {
     assertThatThrownBy(() -> readText(PHRASE.replaceFirst("thank", "thunk")))
         .hasMessageContaining("word 3");
@@ -60,9 +87,13 @@ class ImportedKeyTest {
   }
 
   private Hash readText(String text) {
+    return importText(text).getSeed();
+  }
+
+  private SigningKey importText(String text) {
     Path file = directory.resolve("key.txt");
     SecretFiles.write(file, text.getBytes(StandardCharsets.UTF_8));
-    return readFile(file);
+    return ImportedKey.read(file, keyFile -> keyFile.unlock(() -> new char[0])).key();
   }
 
   private static Hash readFile(Path path) {

@@ -16,6 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyFileTest {
   @Test
+  void encryptedFileKeepsTheHomeZoneAfterAMove() {
+    SigningKey key = SigningKey.generate(new Random(1), 3);
+    KeyFile file = KeyFile.create(Hash.ZERO, 5, key, "secret".toCharArray(), new Random(2));
+
+    assertThat(file.version()).isEqualTo(2);
+    assertThat(file.unlock("secret"::toCharArray).getHomeZone()).isEqualTo(3);
+  }
+
+  @Test
   void encryptsSeedInOwnerOnlyFile(@TempDir Path directory) throws IOException {
     SigningKey key = SigningKey.generate(new Random(1));
     Path file = directory.resolve("key.json");
@@ -29,7 +38,8 @@ class KeyFileTest {
     assertThatThrownBy(() -> stored.unlock("cafe"::toCharArray)).hasMessageContaining("passphrase");
 
     KeyFile otherZone =
-        new KeyFile(1, Hash.ZERO, new Address(4, key.getPublicKey()), null, stored.encryptedSeed());
+        new KeyFile(
+            1, Hash.ZERO, new Address(4, key.getPublicKey()), null, null, stored.encryptedSeed());
     assertThatThrownBy(() -> otherZone.unlock("caf\u00e9"::toCharArray))
         .hasMessageContaining("corrupt");
   }

@@ -173,7 +173,9 @@ class PaymentTest {
     assertThat(alice.pay(bob, 7, "local").status()).isEqualTo(Status.FINAL);
     assertThat(crossZone).isNotDone();
     assertThat(alice.join(crossZone).status()).isEqualTo(Status.PENDING);
-    assertThat(alice.pay(shop, 9, "refused").reason()).isEqualTo(AbandonReason.LINK_DOWN);
+    PaymentResult refused = alice.pay(shop, 9, "refused");
+    assertThat(refused.reason()).isEqualTo(AbandonReason.LINK_DOWN);
+    assertThat(refused.transferId()).isNotNull();
 
     alice.getHost().restart();
     cluster.listReplicas(1).forEach(Host::resume);

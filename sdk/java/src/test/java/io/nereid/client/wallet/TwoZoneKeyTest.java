@@ -163,7 +163,7 @@ class TwoZoneKeyTest {
   @ExpectedToFail(
       value = "journal/bug-new-key-waits-for-every-zone.md",
       withExceptions = AssertionError.class)
-  void generatedKeyPaysWhileAnotherZoneAndItsWatchtowersAreDown() {
+  void generatedKeyWithoutAHomeZonePaysWhileAnotherZoneAndItsWatchtowersAreDown() {
     listHosts(1).forEach(Host::crash);
     TestWallet bob = TestWallet.withGeneratedKey(cluster, 0).fund(100);
 

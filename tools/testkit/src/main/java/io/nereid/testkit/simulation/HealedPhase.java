@@ -112,7 +112,7 @@ final class HealedPhase {
         });
   }
 
-  /** A new wallet store signs nothing until a destroyed zone is sealed (docs/payments.md). */
+  /** A new store of a key without a home zone signs nothing until a destroyed zone is sealed. */
   private void decommissionAbandonedZones(LedgerHead head) {
     if (getTimeSinceHeal().compareTo(DECOMMISSION_DELAY) < 0) {
       return;
@@ -282,11 +282,14 @@ final class HealedPhase {
   }
 
   /**
-   * A key without its store, before its first payment or after its exit, may have paid in a zone
-   * whose history is lost. It must sign nothing until the fallback shows that nobody can tell
-   * (docs/payments.md).
+   * A key that has no open home channel may have paid in a zone whose history is lost. Without its
+   * store, before its first payment or after its exit, it must sign nothing until the fallback
+   * shows that nobody can tell (docs/payments.md).
    */
   private Duration getUnsentDeadline(HonestWallet wallet) {
+    if (wallet.hasHomeZone() && !wallet.isExiting()) {
+      return PROGRESS_BOUND;
+    }
     Duration deadline = PROGRESS_BOUND;
     for (int zone = 0; zone < context.getZoneCount(); zone++) {
       if (context.checker().isHistoryLost(zone)) {

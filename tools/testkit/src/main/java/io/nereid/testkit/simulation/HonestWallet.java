@@ -69,6 +69,10 @@ final class HonestWallet {
     return owner.channel();
   }
 
+  boolean hasHomeZone() {
+    return owner.key().getHomeZone() != null;
+  }
+
   Host getHost() {
     return host;
   }
@@ -172,7 +176,7 @@ final class HonestWallet {
 
   private void openWallet(Host started) {
     wallet = null;
-    if (!hasLostStore) {
+    if (!hasLostStore && !hasHomeZone()) {
       WalletStore.markKeyGenerated(started.getDisk(), owner.channel());
     }
     AsyncWallet opened =

@@ -40,10 +40,12 @@ final class Wallets {
     this.context = context;
     for (int zone = 0; zone < context.getZoneCount(); zone++) {
       for (int index = 0; index < context.scenario().walletsPerZone(); index++) {
+        // Every other wallet has a key of an earlier release, without a home zone.
+        boolean hasHomeZone = (context.getSimulation().getSeed() + honestWallets.size()) % 2 == 0;
         honestWallets.add(
-            new HonestWallet(context, "wallet-" + zone + "-" + index, addOwner(zone)));
+            new HonestWallet(context, "wallet-" + zone + "-" + index, addOwner(zone, hasHomeZone)));
       }
-      maliciousWallets.add(new MaliciousWallet(context, addOwner(zone), keys, traffic));
+      maliciousWallets.add(new MaliciousWallet(context, addOwner(zone, false), keys, traffic));
     }
   }
 
@@ -180,8 +182,11 @@ final class Wallets {
     return context.drawElement(keys.keySet().stream().filter(it -> !it.equals(sender)).toList());
   }
 
-  private ReadCredentials addOwner(int zone) {
-    ReadCredentials owner = ReadCredentials.ofOwner(zone, SigningKey.generate(context.getRandom()));
+  private ReadCredentials addOwner(int zone, boolean hasHomeZone) {
+    RandomGenerator random = context.getRandom();
+    ReadCredentials owner =
+        ReadCredentials.ofOwner(
+            zone, hasHomeZone ? SigningKey.generate(random, zone) : SigningKey.generate(random));
     keys.put(owner.channel(), owner.key());
     return owner;
   }

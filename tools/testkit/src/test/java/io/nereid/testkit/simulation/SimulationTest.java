@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds that CI runs. docs/simulation.md describes longer runs. */
 class SimulationTest {
@@ -68,22 +67,6 @@ class SimulationTest {
   @MethodSource("listFailedSeeds")
   void passesASeedThatOnceFailed(long seed) {
     assertThat(SimulationRun.runSeed(seed, _ -> {}).violations()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-unknown-outlasts-progress-bound.md",
-      withExceptions = AssertionError.class)
-  void decidesATimedOutFirstPaymentBesideALostZone() {
-    assertThat(SimulationRun.runSeed(94_401_048, _ -> {}).violations()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-unknown-outlasts-progress-bound.md",
-      withExceptions = AssertionError.class)
-  void decidesARestoredWalletsPaymentAboveItsBalance() {
-    assertThat(SimulationRun.runSeed(94_407_710, _ -> {}).violations()).isEmpty();
   }
 
   @Test

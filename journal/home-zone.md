@@ -1,0 +1,48 @@
+# A key has a home zone
+
+**Problem.** With 48 zones, a new wallet's first payment made 103 requests and a deposit 112, and any zone that was lost with its watchtowers
+[stopped every new wallet](bug-new-key-waits-for-every-zone.md). A key could pay from any zone, so a store had to ask all of them whether a copy had.
+Each earlier attempt to skip a zone [paid a reference twice](bug-old-store-pays-again.md), since no mark exists that every copy leaves.
+
+**Choice.** Put the mark in the key. The secret is a hash of a seed and a zone, so a copy that does not know the home zone has another key.
+
+## Safety argument
+
+The invariant is that at most one open channel of a key has signed a transfer, and that it signs a reference only after it has read the whole chain of each closed one that paid.
+
+1. Every holder of the key knows its home: the secret is never stored or returned, and earlier releases refuse key file version 2 and 25 words. Removing the zone or the word gives another key, or a checksum error.
+2. A wallet in another zone starts with the home channel as a known channel that has its first-payment flag. No search adds or removes it, since a search ignores an unfunded channel, which could be funded and pay a moment later.
+   By the existing rules, that wallet signs nothing until the home chain has ended, and has then read it to the end.
+3. So whenever the home zone can still sign a transfer of the channel, no other channel has paid. The home wallet needs no search to sign, even if it has not heard of its exit: the zone refuses that transfer.
+4. "Not paid" needs a view of the home channel that began after the call. If that view shows no exit, nothing was paid elsewhere by then. If it shows one, or the zone is sealed, the wallet searches as before.
+5. Two channels outside the home zone exclude each other by their flags, as before.
+6. A deposit at an open home looks up one order. One elsewhere needs the home's exit or seal on the ledger, and looks up every zone's. If the two race, the ledger admits only one.
+
+The stores did not change.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Grind a key until its hash names the zone | No format change, but an existing key cannot be told from a new one, and earlier releases would ignore the rule |
+| A home zone beside an unchanged seed | An earlier release, or an export of the seed, gives the same key without the rule |
+| A wallet key type beside `SigningKey` | Any caller that passed the inner key to a wallet would drop the rule. Five call sites pass a key on |
+| **`SigningKey` carries its derivation** | Chosen. TypeScript's `exportSeed` throws for such a key, since a program that stored only that would lose it |
+| A flag at home that says that the key has moved | Not built. An exited wallet would need no search, but a moved key could not start to pay while its old zone is down, which is worse |
+
+## Requests
+
+Through a gateway, with a ledger block of 2 s. The counts are equal with 2 and 256 zones.
+
+| Call | Java before, 48 zones | Java | TypeScript |
+| --- | --- | --- | --- |
+| First payment | 103 | 4 | 4 |
+| Deposit, just after a block | 112 | 11 | 12 |
+| Restore | Not counted | 4 | 5 |
+
+The home zone alone did not bring a deposit under 15. Java also read the ledger's head three times, and made two requests every 200 ms. It now reads one head, and makes one request six times in a block.
+
+**Tests.** `HomeZoneTest`, `RequestCountTest`, `home-zone.test.ts`, and `test-vectors/keys.json`, which a script made with OpenSSL and neither SDK. `RandomFaultTest.paysEachReferenceOnceAcrossZones` runs copies in three zones and an exit under
+faults. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
+
+**Cost.** A key cannot start in another zone without an exit, so an unfunded one is replaced rather than moved. A restore cannot tell a phrase of another network from that of an unused wallet.
