@@ -40,6 +40,13 @@ final class AddZoneCommand implements Callable<Integer> {
   List<String> targets = List.of();
 
   @Option(
+      names = "--sites",
+      split = ",",
+      paramLabel = "SITE",
+      description = "The site of each host of --on, if the network has sites and a host is new.")
+  List<String> sites = List.of();
+
+  @Option(
       names = "--watchtowers",
       split = ",",
       paramLabel = "NODE",
@@ -68,7 +75,11 @@ final class AddZoneCommand implements Callable<Integer> {
     Topology next =
         deployment.avoidRetiredUrls(
             ZonePlanner.planZone(
-                topology, targets, watchtowers.stream().map(NodeId::parse).toList(), firstPort),
+                topology,
+                targets,
+                sites,
+                watchtowers.stream().map(NodeId::parse).toList(),
+                firstPort),
             firstPort);
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {
       List<Problem> blockers =

@@ -36,6 +36,9 @@ final class MoveReplicaCommand implements Callable<Integer> {
   @Option(names = "--host", description = "The host of a new server.")
   @Nullable String host;
 
+  @Option(names = "--site", description = "The site of a new host, if the network has sites.")
+  @Nullable String site;
+
   @Option(names = "--peer-port", description = "Default: a free one of the host.")
   @Nullable Integer peerPort;
 
@@ -59,7 +62,7 @@ final class MoveReplicaCommand implements Callable<Integer> {
     }
     Topology next =
         deployment.avoidRetiredUrls(
-            NodeReplacement.planMove(topology, replica, server, host, peerPort, httpPort),
+            NodeReplacement.planMove(topology, replica, server, host, site, peerPort, httpPort),
             peerPort,
             httpPort);
     try (StatusClient client = new StatusClient(network, StatusCommand.TIMEOUT)) {

@@ -16,6 +16,9 @@ final class NodeAddition {
   @Parameters(paramLabel = "HOST", description = "The node's DNS name or IP address.")
   String host;
 
+  @Option(names = "--site", description = "The site of a new host, if the network has sites.")
+  @Nullable String site;
+
   @Option(names = "--peer-port", description = "Default: a free one of the host.")
   @Nullable Integer peerPort;
 
@@ -31,7 +34,7 @@ final class NodeAddition {
       Output output) {
     Deployment deployment = options.getDeployment();
     NetworkSpec.Machine machine =
-        new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null);
+        new NetworkSpec.Machine(host, peerPort, httpPort, streamPort, null, site);
     Topology topology = deployment.readNetwork().topology();
     for (Topology.Node node : topology.nodes()) {
       if (node.name().role() == role

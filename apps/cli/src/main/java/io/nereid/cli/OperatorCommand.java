@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       RemoveNodeCommand.Gateway.class,
       MoveReplicaCommand.class,
       ReplaceNodeCommand.class,
+      SetSitesCommand.class,
       RestartCommand.class,
       GrantSupportCommand.class,
       RevokeSupportCommand.class,

@@ -29,6 +29,9 @@ final class ReplaceNodeCommand implements Callable<Integer> {
   @Option(names = "--host", description = "Default: the node's current host.")
   @Nullable String host;
 
+  @Option(names = "--site", description = "Default: that of the host's other nodes, or unchanged.")
+  @Nullable String site;
+
   @Option(names = "--peer-port", description = "Default: unchanged, or a free one of a new host.")
   @Nullable Integer peerPort;
 
@@ -65,7 +68,7 @@ final class ReplaceNodeCommand implements Callable<Integer> {
     }
     NodeReplacement.Target target =
         NodeReplacement.chooseTarget(
-            network.topology(), name, host, peerPort, httpPort, streamPort);
+            network.topology(), name, host, site, peerPort, httpPort, streamPort);
     if (options.isDryRun) {
       return options.printPlan(
           output,

@@ -64,7 +64,8 @@ class DryRunIT {
     argumentsByCommand.put("revoke-support", List.of("first"));
     runOperator(0, "grant-support", List.of("first", "--output=" + rows + ".first"));
     // AddZoneIT has the dry run of register-zone, which needs a running added zone.
-    assertThat(Stream.concat(argumentsByCommand.keySet().stream(), Stream.of("register-zone")))
+    Stream<String> otherCommands = Stream.of("register-zone", "set-sites");
+    assertThat(Stream.concat(argumentsByCommand.keySet().stream(), otherCommands))
         .containsExactlyInAnyOrderElementsOf(
             new CommandLine(new OperatorCommand()).getSubcommands().keySet());
     List<Object> before = readState();
@@ -74,6 +75,8 @@ class DryRunIT {
             assertThat(runOperator(0, command, arguments, "--dry-run").path("dry_run").asBoolean())
                 .as(command)
                 .isTrue());
+    assertThat(runOperator(1, "set-sites", List.of(host + "=a"), "--dry-run").toString())
+        .contains("are both in site 'a'");
     List<String> topUp = List.of("--zone=0", "--nonce=" + "1".repeat(64), "90000000000000000.00");
     assertThat(runOperator(0, "top-up-bond", topUp, "--dry-run").toString())
         .contains("the balance, which was not checked");

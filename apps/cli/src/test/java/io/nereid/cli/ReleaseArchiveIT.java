@@ -67,7 +67,7 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
             machine.apply(1),
             watchtowers,
             zones,
-            List.of(new NetworkSpec.Machine("127.0.0.20", port, port + 1, port + 2, null)),
+            List.of(new NetworkSpec.Machine("127.0.0.20", port, port + 1, port + 2)),
             null,
             null,
             null,

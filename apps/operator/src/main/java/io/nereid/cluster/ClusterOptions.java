@@ -185,7 +185,7 @@ public record ClusterOptions(
         count -> {
           int port = nextPort.getAndAdd(count);
           Integer streamPort = count == PORTS_PER_GATEWAY ? port + 2 : null;
-          return new NetworkSpec.Machine(HOST, port + 1, port, streamPort, null);
+          return new NetworkSpec.Machine(HOST, port + 1, port, streamPort);
         };
     IntFunction<List<NetworkSpec.Machine>> takeMachines =
         count -> IntStream.range(0, count).mapToObj(_ -> takePorts.apply(PORTS_PER_NODE)).toList();

@@ -52,9 +52,13 @@ public record GroupLayout(List<List<Integer>> groups, int serverCount) {
     return new GroupLayout(List.copyOf(groups), serverCount);
   }
 
+  public int getTripleCount() {
+    return serverCount / TRIPLE_SIZE;
+  }
+
   /** Returns the server of replica {@code replicaIndex} of a group. Replica 0 normally leads. */
   public int getServer(int groupIndex, int replicaIndex) {
-    int tripleCount = serverCount / TRIPLE_SIZE;
+    int tripleCount = getTripleCount();
     return TRIPLE_SIZE * (groupIndex % tripleCount)
         + (groupIndex / tripleCount + replicaIndex) % TRIPLE_SIZE;
   }

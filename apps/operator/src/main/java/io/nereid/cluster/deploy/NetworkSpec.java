@@ -63,26 +63,40 @@ public record NetworkSpec(
         throw new MalformedException(
             "zones[" + zone + "] needs replicas if there are no servers, and only then");
       }
+      rejectRegions("zones[" + zone + "].replicas", zones.get(zone).replicas);
+    }
+    rejectRegions("servers", servers);
+  }
+
+  /** An operator who gives a replica a region expects the isolation that only a site provides. */
+  private static void rejectRegions(String field, @Nullable List<Machine> machines) {
+    for (int index = 0; machines != null && index < machines.size(); index++) {
+      if (machines.get(index).region != null) {
+        throw new MalformedException(
+            "%s[%d].region is '%s', but only a watchtower has a region; use site to spread replicas"
+                .formatted(field, index, machines.get(index).region));
+      }
     }
   }
 
   /**
    * Where one node runs. Omitted ports are assigned; {@code region} applies to watchtowers, and
    * {@code streamPort} to gateways. The ports of a server are those of its first replica, and each
-   * further one takes the next two.
+   * further one takes the next two. No quorum has two members in one {@code site}.
    */
   public record Machine(
       String host,
       @Nullable Integer peerPort,
       @Nullable Integer httpPort,
       @Nullable Integer streamPort,
-      @Nullable String region) {
+      @Nullable String region,
+      @Nullable String site) {
     public Machine(
         String host,
         @Nullable Integer peerPort,
         @Nullable Integer httpPort,
-        @Nullable String region) {
-      this(host, peerPort, httpPort, null, region);
+        @Nullable Integer streamPort) {
+      this(host, peerPort, httpPort, streamPort, null, null);
     }
 
     public Machine {
@@ -90,6 +104,11 @@ public record NetworkSpec(
       if (!host.matches("[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?") && !isIpv6Address(host)) {
         throw new MalformedException(
             "host is '" + host + "', expected a DNS name or an IP address");
+      }
+      site = site == null ? null : site.strip().toLowerCase(Locale.ROOT);
+      if (site != null && !site.matches("[a-z0-9][a-z0-9._-]{0,62}")) {
+        throw new MalformedException(
+            "site is '" + site + "', expected 1 to 63 letters, digits, '.', '_' or '-'");
       }
       Ranges.require("peer_port", Objects.requireNonNullElse(peerPort, 1), 1, 65_535);
       Ranges.require("http_port", Objects.requireNonNullElse(httpPort, 1), 1, 65_535);
@@ -102,7 +121,12 @@ public record NetworkSpec(
           peerPort == null ? null : peerPort + offset,
           httpPort == null ? null : httpPort + offset,
           streamPort,
-          region);
+          region,
+          site);
+    }
+
+    public Machine withSite(@Nullable String replacement) {
+      return new Machine(host, peerPort, httpPort, streamPort, region, replacement);
     }
 
     private static boolean isIpv6Address(String host) {

@@ -13,19 +13,19 @@ import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns ports and watchtowers, and checks that the loss of one host costs a zone one node. */
+/**
+ * Assigns ports and watchtowers, and checks that the loss of one host costs a zone one node. {@link
+ * Sites} has the same rule for sites.
+ */
 public final class Placement {
   private static final int FIRST_PORT = 7400;
 
@@ -54,26 +54,52 @@ public final class Placement {
       List<NetworkSpec.Machine> replicas = requireNonNull(spec.listZones().get(zone).replicas());
       NodeId.listReplicas(zone).forEach(name -> addNode.accept(name, replicas.get(name.index())));
     }
-    for (int server = 0; layout != null && server < layout.serverCount(); server++) {
-      NetworkSpec.Machine machine = requireNonNull(spec.servers()).get(server);
-      addProcess(layout.listReplicas(server), machine, "server-" + server, nodes, usesHttps);
+    if (layout != null) {
+      List<NetworkSpec.Machine> servers = requireNonNull(spec.servers());
+      List<Integer> order = Sites.orderInTriples(servers);
+      for (int server = 0; server < servers.size(); server++) {
+        List<NodeId> replicas = layout.listReplicas(order.indexOf(server));
+        addProcess(replicas, servers.get(server), "server-" + server, nodes, usesHttps);
+      }
     }
     for (int index = 0; index < spec.listGateways().size(); index++) {
       addNode.accept(NodeId.ofGateway(index), spec.listGateways().get(index));
     }
     List<List<Integer>> groups = layout == null ? null : layout.groups();
-    List<List<NodeId>> watchtowers = assignWatchtowers(spec, groups, nodes, isolation);
+    List<List<NodeId>> watchtowers = WatchtowerAssignment.assignWatchtowers(spec, nodes, isolation);
     return assembleTopology(nodes, watchtowers, groups, spec.findPublicEndpoint(), isolation);
   }
 
-  /** Returns the host and ports of {@code node}. */
+  /** Returns the host, ports and site of {@code node}. */
   public static NetworkSpec.Machine getMachine(Topology.Node node) {
     return new NetworkSpec.Machine(
         node.host(),
         node.peerPort(),
         URI.create(node.url()).getPort(),
         node.streamUrl() == null ? null : URI.create(node.streamUrl()).getPort(),
-        null);
+        null,
+        node.site());
+  }
+
+  /** Returns {@code topology} with the nodes of each host of {@code sitesByHost} in its site. */
+  public static Topology setSites(Topology topology, Map<String, String> sitesByHost) {
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    sitesByHost.forEach(
+        (host, site) -> {
+          NetworkSpec.Machine machine = new NetworkSpec.Machine(host, null, null, null, null, site);
+          if (nodes.stream().noneMatch(node -> node.host().equals(machine.host()))) {
+            throw new MalformedException("host is '" + host + "', which runs no node");
+          }
+          nodes.replaceAll(
+              it -> it.host().equals(machine.host()) ? it.withSite(machine.site()) : it);
+        });
+    Topology next = replacePeers(topology, nodes, Isolation.SHARED_HOST);
+    if (next.getNode(NodeId.ofReplica(0, 0)).site() == null) {
+      throw new MalformedException(
+          "the hosts are %s, expected every host of a replica or a watchtower"
+              .formatted(sitesByHost.keySet()));
+    }
+    return next;
   }
 
   /** Returns {@code topology} with the process {@code name} on {@code machine}. */
@@ -128,7 +154,7 @@ public final class Placement {
         nodes.add(
             createNode(
                 node.name(),
-                new NetworkSpec.Machine(node.host(), null, null, null),
+                new NetworkSpec.Machine(node.host(), null, null, null, null, node.site()),
                 node.server(),
                 Stream.concat(nodes.stream(), retiredNodes.stream()).toList(),
                 node.url().startsWith("https:")));
@@ -252,6 +278,8 @@ public final class Placement {
     if (isolation == Isolation.SEPARATE_HOSTS) {
       checkIsolation(topology);
     }
+    Sites.checkHosts(topology);
+    Sites.checkQuorums(topology);
     return topology;
   }
 
@@ -299,7 +327,8 @@ public final class Placement {
         peerPort,
         formatUrl(name, scheme, machine.host(), httpPort),
         streamUrl,
-        server);
+        server,
+        machine.site() == null ? Sites.findSite(others, machine.host()) : machine.site());
   }
 
   private static String formatUrl(NodeId name, String scheme, String host, int port) {
@@ -322,70 +351,6 @@ public final class Placement {
           "port " + port + " of " + name + " is already used by " + owner + " on that host");
     }
     return port;
-  }
-
-  /**
-   * Gives each zone its least loaded eligible watchtowers; zones with a region choose first. A
-   * group's zones of one region get the same ones, so that their blocks share each write.
-   */
-  private static List<List<NodeId>> assignWatchtowers(
-      NetworkSpec spec,
-      @Nullable List<List<Integer>> groups,
-      List<Topology.Node> nodes,
-      Isolation isolation) {
-    Ranges.require(
-        "watchtower count", spec.watchtowers().size(), Topology.WATCHTOWERS_PER_ZONE, 10_000);
-    record Unit(int firstZone, @Nullable String region) {}
-    List<NetworkSpec.Zone> zones = spec.listZones();
-    Map<Integer, Integer> firstZones = new HashMap<>();
-    Objects.requireNonNullElse(groups, List.<List<Integer>>of())
-        .forEach(group -> group.forEach(zone -> firstZones.put(zone, group.getFirst())));
-    List<Unit> units =
-        IntStream.range(0, zones.size())
-            .mapToObj(
-                zone -> new Unit(firstZones.getOrDefault(zone, zone), zones.get(zone).region()))
-            .toList();
-    int[] unitCounts = new int[spec.watchtowers().size()];
-    Map<Unit, List<NodeId>> assignments = new HashMap<>();
-    for (Unit unit :
-        units.stream().distinct().sorted(Comparator.comparing(it -> it.region == null)).toList()) {
-      Set<String> replicaHosts = new HashSet<>();
-      nodes.stream()
-          .filter(node -> node.name().isReplicaOf(unit.firstZone))
-          .forEach(node -> replicaHosts.add(node.host()));
-      assignments.put(
-          unit, chooseWatchtowers(spec, units.indexOf(unit), replicaHosts, unitCounts, isolation));
-    }
-    return units.stream().map(unit -> requireNonNull(assignments.get(unit))).toList();
-  }
-
-  private static List<NodeId> chooseWatchtowers(
-      NetworkSpec spec, int zone, Set<String> usedHosts, int[] unitCounts, Isolation isolation) {
-    String region = spec.listZones().get(zone).region();
-    List<Integer> candidates =
-        IntStream.range(0, unitCounts.length)
-            .boxed()
-            .sorted(Comparator.comparingInt(index -> unitCounts[index]))
-            .toList();
-    List<NodeId> chosen = new ArrayList<>();
-    for (int index : candidates) {
-      NetworkSpec.Machine machine = spec.watchtowers().get(index);
-      if ((region == null || region.equals(machine.region()))
-          && (usedHosts.add(machine.host()) || isolation == Isolation.SHARED_HOST)) {
-        unitCounts[index]++;
-        chosen.add(NodeId.ofWatchtower(index));
-        if (chosen.size() == Topology.WATCHTOWERS_PER_ZONE) {
-          return List.copyOf(chosen);
-        }
-      }
-    }
-    throw new MalformedException(
-        "zone %d needs %d watchtowers%s on distinct hosts that run none of its replicas, but only %s qualify"
-            .formatted(
-                zone,
-                Topology.WATCHTOWERS_PER_ZONE,
-                region == null ? "" : " in region '" + region + "'",
-                chosen));
   }
 
   private static void checkIsolation(Topology topology) {

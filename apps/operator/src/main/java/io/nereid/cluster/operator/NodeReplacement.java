@@ -2,6 +2,7 @@ package io.nereid.cluster.operator;
 
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.cluster.deploy.Placement;
+import io.nereid.cluster.deploy.Sites;
 import io.nereid.node.ClusterException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -43,12 +44,14 @@ public final class NodeReplacement {
 
   /**
    * Returns where the new {@code process} runs, having checked that the placement is allowed. A
-   * gateway behind a public URL keeps the ports that wallets use, on any host.
+   * gateway behind a public URL keeps the ports that wallets use, on any host. The site is by
+   * default that of the host's other nodes, or else unchanged.
    */
   public static Target chooseTarget(
       Topology topology,
       String process,
       @Nullable String host,
+      @Nullable String site,
       @Nullable Integer peerPort,
       @Nullable Integer httpPort,
       @Nullable Integer streamPort) {
@@ -66,7 +69,12 @@ public final class NodeReplacement {
             peerPort == null && isSameHost ? current.peerPort() : peerPort,
             httpPort == null && keepsClientPorts ? current.httpPort() : httpPort,
             streamPort == null && keepsClientPorts ? current.streamPort() : streamPort,
-            null);
+            null,
+            site);
+    if (site == null) {
+      String knownSite = Sites.findSite(topology.nodes(), machine.host());
+      machine = machine.withSite(knownSite == null ? previous.site() : knownSite);
+    }
     Placement.Isolation isolation = chooseIsolation(topology, machine);
     Placement.moveProcess(topology, process, machine, isolation);
     return new Target(machine, isolation);
@@ -80,6 +88,7 @@ public final class NodeReplacement {
       NodeId replica,
       String server,
       @Nullable String host,
+      @Nullable String site,
       @Nullable Integer peerPort,
       @Nullable Integer httpPort) {
     if (topology.getNode(replica).server() == null) {
@@ -88,15 +97,21 @@ public final class NodeReplacement {
     } else if (!server.matches("server-\\d{1,5}")) {
       throw new ClusterException("server is '" + server + "', expected server-INDEX");
     }
-    String knownHost =
-        topology.listServers().contains(server)
-            ? topology.getProcess(server).getFirst().host()
-            : null;
+    Topology.Node known =
+        topology.listServers().contains(server) ? topology.getProcess(server).getFirst() : null;
+    String knownHost = known == null ? null : known.host();
     String targetHost = host == null ? knownHost : host;
     if (targetHost == null) {
       throw new ClusterException(server + " is a new server, so it needs --host");
     }
-    NetworkSpec.Machine machine = new NetworkSpec.Machine(targetHost, peerPort, httpPort, null);
+    NetworkSpec.Machine machine =
+        new NetworkSpec.Machine(
+            targetHost,
+            peerPort,
+            httpPort,
+            null,
+            null,
+            site == null && known != null ? known.site() : site);
     if (knownHost != null && !knownHost.equals(machine.host())) {
       throw new ClusterException(
           "host is '%s', but %s runs on '%s'".formatted(host, server, knownHost));

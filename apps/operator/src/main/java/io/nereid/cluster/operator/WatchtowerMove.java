@@ -42,7 +42,7 @@ public record WatchtowerMove(NodeId source, NodeId target, List<Integer> zones) 
     List<WatchtowerMove> moves = new ArrayList<>();
     Topology current = topology;
     for (List<Integer> moved : zonesByWatchtowers.values()) {
-      moves.add(new WatchtowerMove(source, chooseTarget(current, moved, pool), moved));
+      moves.add(new WatchtowerMove(source, chooseTarget(current, source, moved, pool), moved));
       current = moves.getLast().applyTo(current);
     }
     return moves;
@@ -73,17 +73,27 @@ public record WatchtowerMove(NodeId source, NodeId target, List<Integer> zones) 
     return "the zones %s from %s to %s".formatted(zones, source, target);
   }
 
-  private static NodeId chooseTarget(Topology topology, List<Integer> zones, List<NodeId> pool) {
+  private static NodeId chooseTarget(
+      Topology topology, NodeId source, List<Integer> zones, List<NodeId> pool) {
+    List<String> peerSites =
+        topology.getWatchtowers(zones.getFirst()).stream()
+            .filter(node -> !node.equals(source))
+            .flatMap(node -> Stream.ofNullable(topology.getNode(node).site()))
+            .toList();
     List<NodeId> members = new ArrayList<>(topology.getWatchtowers(zones.getFirst()));
     zones.forEach(zone -> members.addAll(NodeId.listReplicas(zone)));
     return pool.stream()
         .filter(node -> !members.contains(node) && isIsolated(topology, node, members))
+        .filter(
+            node ->
+                peerSites.stream().noneMatch(site -> site.equals(topology.getNode(node).site())))
         .min(Comparator.comparingInt(node -> topology.listAssignedZones(node).size()))
         .orElseThrow(
             () ->
                 new ClusterException(
-                    ("each of %s already stores the zones %s, or shares a host with one of their"
-                            + " nodes; add another with 'operator add-watchtower'")
+                    ("each of %s already stores the zones %s, shares a host with one of their nodes"
+                            + " or a site with one of their other watchtowers;"
+                            + " add another with 'operator add-watchtower'")
                         .formatted(pool, zones)));
   }
 

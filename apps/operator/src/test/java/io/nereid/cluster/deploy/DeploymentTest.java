@@ -120,7 +120,7 @@ class DeploymentTest {
       delimiter = '|',
       textBlock =
           """
-          "w2.example.com"\\}    | $0,          | at line 11, column
+          "w2.example.com".*    | $0,          | at line 11, column
           "name": "example",    | ''           | name: a value is required
           "treasury_balance".*  | ''           | treasury_balance: a value is required
           "name": "example"     | "name": " "  | name is ' ', expected

@@ -31,7 +31,7 @@ class GatewayReplacementTest {
         Placement.addGateway(
             Placement.createTopology(
                 Specs.create("x y z", "a b c"), Placement.Isolation.SEPARATE_HOSTS),
-            new NetworkSpec.Machine("old", null, 443, 8443, null));
+            new NetworkSpec.Machine("old", null, 443, 8443));
     if (hasPublicUrl) {
       topology =
           new Topology(
@@ -41,7 +41,7 @@ class GatewayReplacementTest {
     }
 
     NodeReplacement.Target target =
-        NodeReplacement.chooseTarget(topology, "gateway-0", host, null, httpPort, streamPort);
+        NodeReplacement.chooseTarget(topology, "gateway-0", host, null, null, httpPort, streamPort);
 
     Topology.Node gateway =
         Placement.moveProcess(topology, "gateway-0", target.machine(), target.isolation())

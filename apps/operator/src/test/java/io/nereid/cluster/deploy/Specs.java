@@ -23,8 +23,12 @@ final class Specs {
         parseMachine("ledger"),
         parseMachines(watchtowers),
         Arrays.stream(zones)
-            .map(Specs::parseMachines)
-            .map(hosts -> new NetworkSpec.Zone(hosts, hosts.getFirst().region(), null))
+            .map(
+                hosts ->
+                    new NetworkSpec.Zone(
+                        parseMachines(hosts.replaceAll("@\\w+", "")),
+                        parseMachines(hosts).getFirst().region(),
+                        null))
             .toList(),
         null,
         null,
@@ -36,7 +40,8 @@ final class Specs {
 
   static NetworkSpec.Machine parseMachine(String text) {
     String[] parts = text.split("@");
-    return new NetworkSpec.Machine(parts[0], null, null, parts.length > 1 ? parts[1] : null);
+    return new NetworkSpec.Machine(
+        parts[0], null, null, null, parts.length > 1 ? parts[1] : null, null);
   }
 
   private static List<NetworkSpec.Machine> parseMachines(String hosts) {

@@ -45,6 +45,7 @@ class ZoneRegistrationTest {
   }
 
   private static Topology.Node createNode(NodeId name, String server) {
-    return new Topology.Node(name, server, 7400 + name.zone(), "https://" + name, null, server);
+    return new Topology.Node(
+        name, server, 7400 + name.zone(), "https://" + name, null, server, null);
   }
 }

@@ -45,6 +45,7 @@ public record Topology(
    *
    * @param streamUrl a gateway's listener for streams
    * @param server the name of the zone server that runs a replica, unless it is a process
+   * @param site the failure domain of the host, such as a data centre
    */
   public record Node(
       NodeId name,
@@ -52,9 +53,10 @@ public record Topology(
       int peerPort,
       String url,
       @Nullable String streamUrl,
-      @Nullable String server) {
+      @Nullable String server,
+      @Nullable String site) {
     public Node(NodeId name, String host, int peerPort, String url, @Nullable String streamUrl) {
-      this(name, host, peerPort, url, streamUrl, null);
+      this(name, host, peerPort, url, streamUrl, null, null);
     }
 
     public Node(NodeId name, String host, int peerPort, String url) {
@@ -62,7 +64,11 @@ public record Topology(
     }
 
     public Node withPeerPort(int port) {
-      return new Node(name, host, port, url, streamUrl, server);
+      return new Node(name, host, port, url, streamUrl, server, site);
+    }
+
+    public Node withSite(@Nullable String replacement) {
+      return new Node(name, host, peerPort, url, streamUrl, server, replacement);
     }
 
     /** Returns the name of the process, and of its configuration directory. */
@@ -123,7 +129,8 @@ public record Topology(
                     node.peerPort,
                     node.url + getPathPrefix(zone),
                     null,
-                    node.server));
+                    node.server,
+                    node.site));
           }
         }
       }

@@ -126,7 +126,7 @@ public final class Procedures {
               .getDeployment()
               .addNodes(
                   ZonePlanner.planZone(
-                      getTopology(run), List.of(), List.of(), FreePorts.findRange(6)));
+                      getTopology(run), List.of(), List.of(), List.of(), FreePorts.findRange(6)));
           cluster.reloadTopology();
           restartProcesses(run);
           registerZone(run, zone);
@@ -194,6 +194,7 @@ public final class Procedures {
                   replica,
                   server,
                   getTopology(run).getNode(replica).host(),
+                  null,
                   port,
                   port + 1));
       cluster.reloadTopology();
@@ -259,7 +260,7 @@ public final class Procedures {
   private static NetworkSpec.Machine allocateMachine(ChaosRun run) {
     int port = FreePorts.findRange(3);
     return new NetworkSpec.Machine(
-        getTopology(run).getNode(NodeId.LEDGER).host(), port, port + 1, port + 2, null);
+        getTopology(run).getNode(NodeId.LEDGER).host(), port, port + 1, port + 2);
   }
 
   private static Topology getTopology(ChaosRun run) {
