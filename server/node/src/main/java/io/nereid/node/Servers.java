@@ -10,6 +10,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.zone.GroupNode;
 import java.util.Objects;
 
@@ -45,6 +46,7 @@ final class Servers {
       case WATCHTOWER -> {
         WatchtowerNode.start(
             environment,
+            new AcceptorEnvironment(environment.loop(), environment.network()),
             genesis,
             topology,
             config.readStoreOptions(),

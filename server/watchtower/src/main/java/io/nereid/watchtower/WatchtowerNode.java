@@ -6,6 +6,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.watchtower.api.WatchtowerServices;
 import io.nereid.watchtower.history.WatchtowerStore;
 import io.nereid.watchtower.history.log.StoreOptions;
@@ -21,9 +22,13 @@ public final class WatchtowerNode {
     this.archives = archives;
   }
 
-  /** Starts the watchtower that {@code environment} names. Call on the event loop. */
+  /**
+   * Starts the watchtower that {@code environment} names. Call on its event loop, which becomes
+   * that of history.
+   */
   public static WatchtowerNode start(
       Environment environment,
+      AcceptorEnvironment acceptorEnvironment,
       Genesis genesis,
       Topology topology,
       StoreOptions options,
@@ -33,7 +38,13 @@ public final class WatchtowerNode {
     ledger.followHead(topology::requireZones);
     WatchtowerStore store =
         new WatchtowerStore(
-            environment, genesis, topology, ledger, options, credentials.generation());
+            environment,
+            acceptorEnvironment,
+            genesis,
+            topology,
+            ledger,
+            options,
+            credentials.generation());
     WatchtowerServices.start(
         environment, genesis, topology, ledger, store, credentials, supportAgents);
     return new WatchtowerNode(store.listArchives());

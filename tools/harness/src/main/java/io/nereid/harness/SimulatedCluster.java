@@ -28,6 +28,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.GroupNode;
 import io.nereid.zone.leader.ZoneOptions;
@@ -213,6 +214,7 @@ public final class SimulatedCluster {
               case WATCHTOWER ->
                   WatchtowerNode.start(
                       env,
+                      new AcceptorEnvironment(env.loop(), env.network()),
                       genesis,
                       installed,
                       storeOptions,

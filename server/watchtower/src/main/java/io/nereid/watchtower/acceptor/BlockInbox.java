@@ -6,9 +6,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One zone's blocks between their arrival and their append, by height. Bounded in bytes. */
-public final class BlockInbox {
+final class BlockInbox {
   /** Where a block came from, which decides when it may be appended. */
-  public enum Source {
+  enum Source {
     LEADER,
     PEER,
     /** A peer that knows the block to be released. */
@@ -30,7 +30,7 @@ public final class BlockInbox {
   }
 
   /** The bytes in all of a watchtower's inboxes. */
-  public static final class Budget {
+  static final class Budget {
     long usedBytes;
   }
 
@@ -93,7 +93,7 @@ public final class BlockInbox {
     firstMissingHeight = 0;
   }
 
-  public long getFirstMissingHeight() {
+  long getFirstMissingHeight() {
     firstMissingHeight = Math.max(firstMissingHeight, chain.getLastHeight() + 1);
     while (slots.containsKey(firstMissingHeight)) {
       firstMissingHeight++;
@@ -102,12 +102,12 @@ public final class BlockInbox {
   }
 
   /** Returns the end of the gap that starts at {@link #getFirstMissingHeight}. */
-  public long getLastMissingHeight() {
+  long getLastMissingHeight() {
     Long next = slots.higherKey(getFirstMissingHeight());
     return next == null ? Long.MAX_VALUE : next - 1;
   }
 
-  public boolean hasRepairCapacity() {
+  boolean hasRepairCapacity() {
     return usedBytes < computeMaxBytes() / 2 || !slots.containsKey(chain.getLastHeight() + 1);
   }
 

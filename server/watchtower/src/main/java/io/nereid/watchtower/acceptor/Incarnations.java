@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  * challenge, which then changes, so a delayed heartbeat cannot bring an earlier process back. A
  * process whose key has been replaced is never recognized again, although it may still run.
  */
-public final class Incarnations {
+final class Incarnations {
   private static final class Peer {
     long incarnation;
     long challenge;
@@ -28,7 +28,7 @@ public final class Incarnations {
   private final long localIncarnation;
   private final Map<NodeId, Peer> peers = new HashMap<>();
 
-  public Incarnations(RandomGenerator random, NodeId localNode, int localKeyGeneration) {
+  Incarnations(RandomGenerator random, NodeId localNode, int localKeyGeneration) {
     this.localKeyGeneration = localKeyGeneration;
     this.random = random;
     this.localNode = localNode;
@@ -36,11 +36,11 @@ public final class Incarnations {
   }
 
   /** Returns the id of the process on {@code watchtower}, or 0 if none is recognized. */
-  public long getIncarnation(NodeId watchtower) {
+  long getIncarnation(NodeId watchtower) {
     return watchtower.equals(localNode) ? localIncarnation : getPeer(watchtower).incarnation;
   }
 
-  public int getLocalKeyGeneration() {
+  int getLocalKeyGeneration() {
     return localKeyGeneration;
   }
 
@@ -49,7 +49,7 @@ public final class Incarnations {
    * older than {@code slotGeneration}. The slot's generation applies only to the slot's zone: after
    * a move, the ledger has the key of another watchtower there.
    */
-  public long getIncarnation(NodeId watchtower, int slotGeneration) {
+  long getIncarnation(NodeId watchtower, int slotGeneration) {
     return watchtower.equals(localNode) || getPeer(watchtower).keyGeneration >= slotGeneration
         ? getIncarnation(watchtower)
         : 0;
@@ -64,14 +64,14 @@ public final class Incarnations {
     }
   }
 
-  public Heartbeat createHeartbeat(NodeId receiver, List<ChainReport> chains) {
+  Heartbeat createHeartbeat(NodeId receiver, List<ChainReport> chains) {
     Peer peer = getPeer(receiver);
     return new Heartbeat(
         localKeyGeneration, localIncarnation, peer.challenge, peer.echo, peer.incarnation, chains);
   }
 
   /** Returns whether this process and the one that sent {@code heartbeat} recognize each other. */
-  public boolean acceptHeartbeat(NodeId sender, Heartbeat heartbeat) {
+  boolean acceptHeartbeat(NodeId sender, Heartbeat heartbeat) {
     Peer peer = getPeer(sender);
     raiseKeyGeneration(sender, heartbeat.keyGeneration());
     if (heartbeat.keyGeneration() < peer.keyGeneration) {

@@ -1,6 +1,5 @@
 package io.nereid.watchtower.acceptor;
 
-import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.SignedHeader;
@@ -17,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Lets the ledger decide where a sealed zone's chain ends. A block whose release is unknown here
  * may have been final, so it is copied to the ledger's disk and then claimed; it becomes actionable
  * only once the ledger's books cover it. Such blocks of other watchtowers are fetched from there.
- * Owned by the event loop. See journal/last-blocks.md.
+ * Owned by the acceptor's loop. See journal/last-blocks.md.
  */
-public final class LastBlockExchange {
+final class LastBlockExchange {
   private static final long CLAIM_RETRY_NANOS = Duration.ofMillis(250).toNanos();
 
   private final EventLoop loop;
-  private final LedgerClient ledger;
+  private final HistoryFeed feed;
+  private final int zone;
   private final ZoneStore zoneStore;
   private final StandingTracker tracker;
   private final ZoneChain chain;
@@ -36,16 +36,17 @@ public final class LastBlockExchange {
   private long downloadHeight;
   private long claimNanos;
 
-  public LastBlockExchange(EventLoop loop, LedgerClient ledger, ZoneStore zoneStore) {
-    this.loop = loop;
-    this.ledger = ledger;
+  LastBlockExchange(AcceptorContext context, ZoneStore zoneStore) {
+    this.loop = context.loop();
+    this.feed = context.feed();
+    this.zone = zoneStore.getChain().getZone();
     this.zoneStore = zoneStore;
     this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
     this.claimNanos = loop.nanoTime() - CLAIM_RETRY_NANOS;
   }
 
-  public void tick() {
+  void tick() {
     ZoneFence fence = tracker.getFence();
     if (fence == null || !fence.account().isSealed()) {
       return;
@@ -73,10 +74,9 @@ public final class LastBlockExchange {
             .toList();
     if (!blocks.isEmpty()) {
       upload =
-          ledger.storeZoneBlocks(
-              chain.getZone(),
-              blocks,
-              () -> {
+          feed.<Boolean>callLedger(
+              (ledger, reply) -> ledger.storeZoneBlocks(zone, blocks, () -> reply.accept(true)),
+              _ -> {
                 upload = null;
                 uploadedId = blocks.getLast().id();
                 tick();
@@ -88,9 +88,11 @@ public final class LastBlockExchange {
     StoredBlock last = chain.findUnreleased(uploadedId);
     if (last != null
         && uploadedId.height() > booksHeight
+        && feed.hasTaskCapacity()
         && loop.nanoTime() - claimNanos >= CLAIM_RETRY_NANOS) {
       claimNanos = loop.nanoTime();
-      ledger.submit(new Claim.LastBooks(last.block().getSignedHeader(), last.books()));
+      Claim claim = new Claim.LastBooks(last.block().getSignedHeader(), last.books());
+      feed.post(history -> history.getLedger().submit(claim));
     }
   }
 
@@ -103,7 +105,10 @@ public final class LastBlockExchange {
     }
     if (download == null && fromHeight <= booksHeight && zoneStore.getInbox().hasRepairCapacity()) {
       downloadHeight = fromHeight;
-      download = ledger.fetchZoneBlocks(chain.getZone(), fromHeight, this::receiveBlocks);
+      download =
+          feed.<List<ZoneBlock>>callLedger(
+              (ledger, reply) -> ledger.fetchZoneBlocks(zone, fromHeight, reply),
+              this::receiveBlocks);
     }
   }
 
@@ -111,7 +116,7 @@ public final class LastBlockExchange {
     download = null;
     for (ZoneBlock block : blocks) {
       byte[] payload = block.payload().array();
-      SignedHeader signed = DecodedBlock.findZoneHeader(payload, chain.getZone());
+      SignedHeader signed = DecodedBlock.findZoneHeader(payload, zone);
       if (signed != null) {
         zoneStore.receiveBlock(signed, payload, BlockInbox.Source.PEER);
       }

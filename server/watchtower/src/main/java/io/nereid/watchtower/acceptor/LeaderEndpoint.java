@@ -9,12 +9,11 @@ import io.nereid.peer.watchtower.ReleaseTopics.RecoveryPoint;
 import io.nereid.peer.watchtower.ReleaseTopics.Released;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.history.read.StoreContext;
 import java.util.List;
 
 /** Takes blocks and notices from one zone's replicas, and acknowledges what is synced. */
-public final class LeaderEndpoint {
-  private final StoreContext context;
+final class LeaderEndpoint {
+  private final AcceptorContext context;
   private final ZoneStore zoneStore;
   private final ZoneRepair repair;
   private final StandingTracker tracker;
@@ -28,7 +27,7 @@ public final class LeaderEndpoint {
   /** By replica, the nonce of a probe that the next sync answers, or 0. */
   private final long[] deferredNonces = new long[NodeId.REPLICAS_PER_ZONE];
 
-  public LeaderEndpoint(StoreContext context, ZoneStore zoneStore, ZoneRepair repair) {
+  LeaderEndpoint(AcceptorContext context, ZoneStore zoneStore, ZoneRepair repair) {
     this.context = context;
     this.repair = repair;
     this.zoneStore = zoneStore;
@@ -37,7 +36,7 @@ public final class LeaderEndpoint {
     zoneStore.addSyncListener(this::acknowledgeSync);
   }
 
-  public void receiveBlock(NodeId replica, SignedHeader signed, byte[] payload) {
+  void receiveBlock(NodeId replica, SignedHeader signed, byte[] payload) {
     long height = signed.header().height();
     sentHeights[replica.index()] = Math.max(sentHeights[replica.index()], height);
     zoneStore.receiveBlock(signed, payload, BlockInbox.Source.LEADER);
@@ -47,7 +46,7 @@ public final class LeaderEndpoint {
     }
   }
 
-  public void receiveNotice(NodeId replica, Notice notice) {
+  void receiveNotice(NodeId replica, Notice notice) {
     switch (notice) {
       case Released(BlockId block) -> zoneStore.markReleased(block);
       case Probe(long nonce, long appendedHeight, long releasedHeight, boolean awaitsSync) -> {
@@ -61,7 +60,7 @@ public final class LeaderEndpoint {
         }
       }
       case RecoveryPoint(int generation, long incarnation, long height) -> {
-        NodeId localNode = context.getNetwork().getLocalNode();
+        NodeId localNode = context.network().getLocalNode();
         if (incarnation == context.incarnations().getIncarnation(localNode)) {
           tracker.receiveRecoveryPoint(generation, height);
         }
@@ -91,15 +90,13 @@ public final class LeaderEndpoint {
       sendAcknowledgement(replica, id, nonce);
       return;
     }
-    zoneStore
-        .getArchive()
-        .findHeader(
-            height,
-            signed ->
-                sendAcknowledgement(
-                    replica,
-                    signed == null ? BlockId.EMPTY_CHAIN : BlockId.of(signed.header()),
-                    nonce));
+    zoneStore.findHeader(
+        height,
+        signed ->
+            sendAcknowledgement(
+                replica,
+                signed == null ? BlockId.EMPTY_CHAIN : BlockId.of(signed.header()),
+                nonce));
   }
 
   private void sendAcknowledgement(NodeId replica, BlockId synced, long nonce) {
@@ -109,7 +106,7 @@ public final class LeaderEndpoint {
             .toList();
     long missingHeight = zoneStore.getInbox().getFirstMissingHeight();
     context
-        .getNetwork()
+        .network()
         .send(
             replica,
             ReleaseTopics.ACKNOWLEDGEMENTS,

@@ -1,25 +1,21 @@
 package io.nereid.watchtower.acceptor;
 
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
-import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
-import io.nereid.watchtower.history.read.StoreContext;
-import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
-import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks what the ledger and the peers say about one zone, and derives from it whether this
- * watchtower counts toward the zone's quorum and may serve reads. Owned by the event loop.
+ * watchtower counts toward the zone's quorum and may serve reads. Owned by the acceptor's loop.
  */
-public final class StandingTracker {
+final class StandingTracker {
   /** Covers a new connection to a peer and several of its heartbeats. */
   private static final Duration BACKFILL_TIMEOUT = Duration.ofSeconds(2);
 
-  private final StoreContext context;
+  private final AcceptorContext context;
   private final ZoneChain chain;
   private final ZoneRecovery recovery;
 
@@ -33,16 +29,25 @@ public final class StandingTracker {
   private long peerReleasedHeight;
 
   private long peerReleasedNanos;
+  private Lease lease = Lease.NONE;
   private boolean contradictsLedger;
 
-  StandingTracker(StoreContext context, ZoneChain chain) {
+  StandingTracker(AcceptorContext context, ZoneChain chain) {
     this.context = context;
     this.chain = chain;
     this.recovery = new ZoneRecovery(context.listPeers(chain.getZone()));
   }
 
-  public @Nullable ZoneFence getFence() {
+  @Nullable ZoneFence getFence() {
     return fence;
+  }
+
+  Lease getLease() {
+    return lease;
+  }
+
+  void setLease(Lease newLease) {
+    lease = newLease;
   }
 
   /** Returns whether {@code newFence} is the first one, or has another key generation. */
@@ -65,27 +70,27 @@ public final class StandingTracker {
     contradictsLedger = true;
   }
 
-  public @Nullable String describeContradiction() {
+  @Nullable String describeContradiction() {
     return contradictsLedger
         ? "a released block of zone " + chain.getZone() + " is void under the cut on the ledger"
         : null;
   }
 
-  public void receiveLeaderHeights(long releasedHeight, long appendedHeight) {
+  void receiveLeaderHeights(long releasedHeight, long appendedHeight) {
     recovery.addReleasedHeight(releasedHeight);
     if (isAccepting()) {
       recovery.excludeRetainedBlocks(releasedHeight, appendedHeight);
     }
   }
 
-  public void receiveRecoveryPoint(int generation, long height) {
+  void receiveRecoveryPoint(int generation, long height) {
     if (fence != null && generation == fence.getGeneration()) {
       recovery.addLeaderHeight(height);
     }
   }
 
   /** Returns the id of the process that holds the slot of {@code watchtower}, or 0 if unknown. */
-  public long getSlotIncarnation(NodeId watchtower) {
+  long getSlotIncarnation(NodeId watchtower) {
     int slot = context.topology().getWatchtowers(chain.getZone()).indexOf(watchtower);
     return context
         .incarnations()
@@ -107,7 +112,7 @@ public final class StandingTracker {
     }
   }
 
-  public ChainReport createReport() {
+  ChainReport createReport() {
     return new ChainReport(
         chain.getZone(),
         getChainGeneration(),
@@ -116,22 +121,18 @@ public final class StandingTracker {
         chain.getReleasedId());
   }
 
-  public ArchiveStatus getStatus() {
-    return new ArchiveStatus(
-        chain.getZone(),
-        chain.getSyncedId(),
-        chain.getReleasedHeight(),
-        fence == null ? 0 : fence.account().booksHeight(),
-        getGeneration(),
-        fence != null && fence.isRetired(),
-        isSealed(),
-        isRecovering(),
+  ZoneState.Recovery createRecoveryState() {
+    boolean isRecovering = isRecovering();
+    return new ZoneState.Recovery(
+        isRecovering,
         isAwaitingBackfill(),
         isOutdated(),
-        context.lease().isFresh());
+        isWitness(0),
+        isReadWitness(),
+        isRecovering ? recovery.listSufficientPeers(chain.getSyncedHeight()) : List.of());
   }
 
-  public int getGeneration() {
+  int getGeneration() {
     return fence == null ? 0 : fence.getGeneration();
   }
 
@@ -140,11 +141,11 @@ public final class StandingTracker {
    * head, the last block shows it: that block was stored under its own generation's cut. Peers need
    * these blocks to challenge exits even if this watchtower never reaches the ledger again.
    */
-  public int getChainGeneration() {
+  int getChainGeneration() {
     return fence == null ? chain.getLastGeneration() : fence.getGeneration();
   }
 
-  public Standing getStanding() {
+  Standing getStanding() {
     return !isAccepting()
         ? Standing.FENCED
         : isRecovering() ? Standing.RECOVERING : Standing.ACTIVE;
@@ -154,8 +155,11 @@ public final class StandingTracker {
    * Returns whether the chain holds every block that this watchtower has acknowledged, and is known
    * to be valid under the cut of {@code generation}.
    */
-  public boolean isWitness(int generation) {
-    return fence != null && fence.getGeneration() >= generation && hasRecovered(Set.of());
+  boolean isWitness(int generation) {
+    return fence != null
+        && fence.getGeneration() >= generation
+        && !contradictsLedger
+        && !isRecovering();
   }
 
   /**
@@ -163,7 +167,7 @@ public final class StandingTracker {
    * restored agree with each other, so only a leader or two read witnesses can tell; a sealed zone
    * may have neither.
    */
-  public boolean isReadWitness() {
+  boolean isReadWitness() {
     long height = chain.getSyncedHeight();
     return holdsAttestedBooks()
         || (isWitness(0)
@@ -173,7 +177,7 @@ public final class StandingTracker {
   }
 
   /** Takes the answer of a read witness to a query that was sent while {@link #isWitness} held. */
-  public void receiveWitnessHeight(NodeId peer, long height) {
+  void receiveWitnessHeight(NodeId peer, long height) {
     recovery.addWitnessHeight(peer, height);
   }
 
@@ -185,39 +189,8 @@ public final class StandingTracker {
         && chain.getSyncedHeight() >= fence.account().booksHeight();
   }
 
-  /**
-   * Returns the height of a sealed zone's books, 0 for a zone that is not sealed, or null if the
-   * ledger may know more. A countdown that starts after the lease's head outlasts the lease.
-   */
-  public @Nullable Long findLastBooksHeight() {
-    if (fence != null && fence.disputes().isFrozen()) {
-      return fence.account().booksHeight();
-    }
-    boolean isSealExcluded =
-        fence != null
-            && !isSealed()
-            && fence.account().unacknowledgedSince() == 0
-            && context.lease().isFresh();
-    return isSealExcluded ? Long.valueOf(0) : null;
-  }
-
-  /** Asks the ledger for the value of {@link #findLastBooksHeight}. */
-  public Cancellable fetchLastBooksHeight(LongConsumer callback) {
-    int zone = chain.getZone();
-    return context
-        .lease()
-        .fetchFreshHead(
-            head -> callback.accept(head.isSealed(zone) ? head.getZone(zone).booksHeight() : 0));
-  }
-
-  public boolean needsRecoveryPoint() {
+  boolean needsRecoveryPoint() {
     return isAccepting() && !recovery.isConfirmedByLeader(chain.getSyncedHeight());
-  }
-
-  /** See {@link ZoneArchive#hasRecovered}. */
-  public boolean hasRecovered(Set<NodeId> lostPeers) {
-    return !contradictsLedger
-        && (!isRecovering() || recovery.hasCaughtUpWithPeers(chain.getSyncedHeight(), lostPeers));
   }
 
   private boolean isSealed() {
@@ -225,7 +198,7 @@ public final class StandingTracker {
   }
 
   boolean isAccepting() {
-    return fence != null && fence.isOpen() && !contradictsLedger && context.lease().isFresh();
+    return fence != null && fence.isOpen() && !contradictsLedger && lease.isFresh(getNanos());
   }
 
   private boolean isRecovering() {
@@ -245,6 +218,6 @@ public final class StandingTracker {
   }
 
   private long getNanos() {
-    return context.environment().loop().nanoTime();
+    return context.loop().nanoTime();
   }
 }

@@ -9,10 +9,10 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.HashWindow;
 import io.nereid.watchtower.block.ZoneHead;
-import io.nereid.watchtower.history.read.BlockReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The end of one zone's chain: its newest released block, and the blocks after it, which may still
- * be truncated. It does no I/O. Owned by the event loop.
+ * be truncated. It does no I/O. The replay at a start builds it, and then the acceptor owns it.
  */
 public final class ZoneChain {
-  private static final int RECENT_HASH_COUNT = 256;
+  /** How many released blocks are recognized by their hashes. */
+  public static final int RECENT_HASH_COUNT = 256;
 
   /** A block in the log, at {@code position}. */
   public record StoredBlock(DecodedBlock block, Books books, long position) {
-    ZoneHead toHead() {
+    public ZoneHead toHead() {
       return new ZoneHead(block.getSignedHeader(), books);
     }
   }
@@ -102,6 +103,10 @@ public final class ZoneChain {
     return unreleased.tailMap(fromHeight, true).values();
   }
 
+  public List<Long> listUnreleasedPositions() {
+    return unreleased.values().stream().map(StoredBlock::position).toList();
+  }
+
   /** Returns as many of the unreleased blocks in the inclusive range as one message may hold. */
   public List<DecodedBlock> listUnreleasedBatch(long fromHeight, long toHeight) {
     List<DecodedBlock> blocks = new ArrayList<>();
@@ -109,7 +114,7 @@ public final class ZoneChain {
     for (StoredBlock stored : listUnreleased(fromHeight)) {
       int size = stored.block.payload().size();
       if (stored.block.id().height() > toHeight
-          || !BlockReader.fitsBatch(blocks.size(), byteCount, size)) {
+          || !BlockBatches.hasCapacity(blocks.size(), byteCount, size)) {
         break;
       }
       blocks.add(stored.block);

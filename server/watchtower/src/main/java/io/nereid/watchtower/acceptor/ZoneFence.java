@@ -34,7 +34,7 @@ public record ZoneFence(KeyRegistry registry, ZoneAccount account, ZoneDisputes 
     return new BlockId(key.cutHeight(), key.cutHash());
   }
 
-  boolean isRetired() {
+  public boolean isRetired() {
     return account.isKeyRetired();
   }
 

@@ -4,7 +4,6 @@ import io.nereid.runtime.net.NodeId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Decides when a started watchtower again holds every block of a zone that it may have acknowledged
@@ -82,7 +81,7 @@ final class ZoneRecovery {
     complete =
         complete
             || isConfirmedByLeader(syncedHeight)
-            || hasCaughtUpWithPeers(syncedHeight, Set.of());
+            || listSufficientPeers(syncedHeight).size() == peers.size();
     return complete;
   }
 
@@ -104,19 +103,18 @@ final class ZoneRecovery {
     return confirmedByPeers;
   }
 
+  /** Returns the peers with which the chain has caught up, whatever the other one holds. */
+  List<NodeId> listSufficientPeers(long syncedHeight) {
+    return peers.stream().filter(peer -> hasCaughtUpWithPeer(syncedHeight, peer)).toList();
+  }
+
   /**
-   * Returns whether the chain is as long as those of the peers that are not lost; one must remain.
-   * Peers that were all restored from backups agree with each other, so it must also reach the
-   * ledger's books and what a leader has released.
+   * Peers that were all restored from backups agree with each other, so the chain must also reach
+   * the ledger's books and what a leader has released.
    */
-  boolean hasCaughtUpWithPeers(long syncedHeight, Set<NodeId> lostPeers) {
-    return !lostPeers.containsAll(peers)
-        && syncedHeight >= booksHeight
+  private boolean hasCaughtUpWithPeer(long syncedHeight, NodeId peer) {
+    return syncedHeight >= booksHeight
         && (releasedHeight == UNKNOWN || syncedHeight >= releasedHeight)
-        && peers.stream()
-            .allMatch(
-                peer ->
-                    lostPeers.contains(peer)
-                        || syncedHeight >= peerHeights.getOrDefault(peer, UNKNOWN));
+        && syncedHeight >= peerHeights.getOrDefault(peer, UNKNOWN);
   }
 }

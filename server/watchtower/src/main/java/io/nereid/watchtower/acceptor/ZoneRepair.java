@@ -1,6 +1,5 @@
 package io.nereid.watchtower.acceptor;
 
-import io.nereid.peer.watchtower.BlockTopics;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.net.NodeId;
@@ -9,8 +8,6 @@ import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import io.nereid.watchtower.acceptor.PeerTopics.RepairRequest;
 import io.nereid.watchtower.acceptor.PeerTopics.RepairResponse;
 import io.nereid.watchtower.block.DecodedBlock;
-import io.nereid.watchtower.history.read.StoreContext;
-import io.nereid.watchtower.history.repair.BlockFetcher;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -23,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Copies the blocks that follow one zone's chain from peers, one batch at a time, and serves
  * theirs. Released blocks that no peer offers come from the zone's replicas.
  */
-public final class ZoneRepair {
+final class ZoneRepair {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
   private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofSeconds(8);
@@ -33,8 +30,8 @@ public final class ZoneRepair {
   /** A block that a peer reported fewer ticks ago is probably still in flight from the leader. */
   private static final int GRACE_TICKS = 2;
 
-  private final StoreContext context;
-  private final BlockFetcher fetcher;
+  private final AcceptorContext context;
+
   private final ZoneStore zoneStore;
   private final StandingTracker tracker;
   private final ZoneChain chain;
@@ -60,9 +57,9 @@ public final class ZoneRepair {
 
   private long nextBackfillNanos;
 
-  public ZoneRepair(StoreContext context, BlockFetcher fetcher, ZoneStore zoneStore) {
+  ZoneRepair(AcceptorContext context, ZoneStore zoneStore) {
     this.context = context;
-    this.fetcher = fetcher;
+
     this.lastSuppliedNanos = getNanos();
     this.nextBackfillNanos = lastSuppliedNanos;
     this.zoneStore = zoneStore;
@@ -74,26 +71,26 @@ public final class ZoneRepair {
     zoneStore.addSyncListener(this::requestMissingBlocks);
   }
 
-  public long getRepairedCount() {
+  long getRepairedCount() {
     return repairedCount;
   }
 
-  public boolean isPeer(NodeId node) {
+  boolean isPeer(NodeId node) {
     return peers.contains(node);
   }
 
-  public void receiveReport(NodeId peer, ChainReport report) {
+  void receiveReport(NodeId peer, ChainReport report) {
     boolean sameGeneration = report.generation() == tracker.getGeneration();
     offeredHeights[peers.indexOf(peer)] =
         Math.max(report.released().height(), sameGeneration ? report.synced().height() : 0);
   }
 
-  public void receiveReleasedHeight(long height) {
+  void receiveReleasedHeight(long height) {
     leaderReleasedHeight = height;
   }
 
   /** Describes the released blocks that no node has supplied for a while, if there are any. */
-  public @Nullable String describeLostBlocks() {
+  @Nullable String describeLostBlocks() {
     ZoneFence fence = tracker.getFence();
     // The fallback pays without them, and this node must stay usable for its other zones.
     return getNanos() - lastSuppliedNanos < ALERT_DELAY.toNanos()
@@ -103,7 +100,7 @@ public final class ZoneRepair {
             .formatted(chain.getZone(), getKnownReleasedHeight(), inbox.getFirstMissingHeight());
   }
 
-  public void tick() {
+  void tick() {
     offerHistory.add(Arrays.stream(offeredHeights).max().orElse(0));
     if (offerHistory.size() > GRACE_TICKS + 1) {
       offerHistory.removeFirst();
@@ -138,11 +135,13 @@ public final class ZoneRepair {
       nextBackfillNanos = lastSuppliedNanos + BACKFILL_DELAY.toNanos();
     } else if (!backfilling && getNanos() - nextBackfillNanos >= 0 && inbox.hasRepairCapacity()) {
       backfilling = true;
-      fetcher.fetchBlocks(
-          chain.getZone(),
-          fromHeight,
-          Math.min(getKnownReleasedHeight(), inbox.getLastMissingHeight()),
-          this::receiveBackfill);
+      int zone = chain.getZone();
+      long toHeight = Math.min(getKnownReleasedHeight(), inbox.getLastMissingHeight());
+      context
+          .feed()
+          .<List<DecodedBlock>>request(
+              (history, reply) -> history.fetchBlocks(zone, fromHeight, toHeight, reply),
+              this::receiveBackfill);
     }
   }
 
@@ -177,7 +176,7 @@ public final class ZoneRepair {
       if (offeredHeights[peerIndex] >= fromHeight) {
         request = new RepairRequest(chain.getZone(), tracker.getGeneration(), fromHeight, toHeight);
         requestNanos = getNanos();
-        context.getNetwork().send(peers.get(peerIndex), PeerTopics.REPAIR_REQUESTS, request);
+        context.network().send(peers.get(peerIndex), PeerTopics.REPAIR_REQUESTS, request);
         return;
       }
       selectNextPeer();
@@ -188,7 +187,7 @@ public final class ZoneRepair {
     peerIndex = (peerIndex + 1) % peers.size();
   }
 
-  public void receiveResponse(RepairResponse response) {
+  void receiveResponse(RepairResponse response) {
     if (!response.request().equals(request)) {
       return;
     }
@@ -216,42 +215,26 @@ public final class ZoneRepair {
     }
   }
 
-  public void serveFetch(NodeId peer, BlockTopics.Request received) {
-    readReleased(
-        received.fromHeight(),
-        received.toHeight(),
-        blocks ->
-            context
-                .getNetwork()
-                .send(
-                    peer,
-                    BlockTopics.RESPONSES,
-                    new BlockTopics.Response(received.requestId(), blocks)));
-  }
-
-  private void readReleased(long fromHeight, long toHeight, Consumer<List<Bytes>> callback) {
-    context
-        .reads()
-        .<List<Bytes>>read(
-            chain.getZone(),
-            blocks -> blocks.readPayloads(fromHeight, toHeight),
-            blocks -> callback.accept(blocks == null ? List.of() : blocks));
-  }
-
-  public void serveRequest(NodeId peer, RepairRequest received) {
+  void serveRequest(NodeId peer, RepairRequest received) {
     boolean released = received.fromHeight() <= chain.getReleasedHeight();
     Consumer<List<Bytes>> responder =
         blocks ->
             context
-                .getNetwork()
+                .network()
                 .send(
                     peer,
                     PeerTopics.REPAIR_RESPONSES,
                     new RepairResponse(received, released, blocks));
-    if (released) {
-      readReleased(received.fromHeight(), received.toHeight(), responder);
-    } else {
+    if (!released) {
       responder.accept(listUnreleased(received));
+    } else if (context.feed().hasTaskCapacity()) {
+      context
+          .feed()
+          .<List<Bytes>>request(
+              (history, reply) ->
+                  history.readPayloads(
+                      received.zone(), received.fromHeight(), received.toHeight(), reply),
+              responder);
     }
   }
 
@@ -268,6 +251,6 @@ public final class ZoneRepair {
   }
 
   private long getNanos() {
-    return context.environment().loop().nanoTime();
+    return context.loop().nanoTime();
   }
 }

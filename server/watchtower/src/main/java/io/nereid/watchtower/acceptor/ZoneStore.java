@@ -14,36 +14,33 @@ import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.ZoneHead;
-import io.nereid.watchtower.history.log.BlockStore;
-import io.nereid.watchtower.history.read.StoreContext;
-import io.nereid.watchtower.history.read.StoredArchive;
-import io.nereid.watchtower.history.read.ZoneArchive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which of one zone's blocks are stored, and when they become actionable. Owned by the
- * event loop. See journal/watchtowers.md.
+ * acceptor's loop. See journal/watchtowers.md.
  */
-public final class ZoneStore {
+final class ZoneStore {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneStore.class);
   private static final long MAX_UNRELEASED_BYTES = 64 << 20;
   private static final int MAX_EARLY_RELEASES = 1_024;
   private static final int MAX_COMPARISONS = 4;
 
-  private final StoreContext context;
-  private final BlockStore store;
+  private final AcceptorContext context;
+  private final BlockLog log;
   private final int zone;
   private final ZoneChain chain;
   private final BlockInbox inbox;
   private final StandingTracker tracker;
-  private final StoredArchive archive;
+
   private final List<Runnable> syncListeners = new ArrayList<>();
 
   /** Released blocks that have not arrived yet. */
@@ -57,54 +54,65 @@ public final class ZoneStore {
   private long rejectedCount;
   private String lastRejectionReason = "";
 
-  public ZoneStore(StoreContext context, int zone, BlockInbox.Budget inboxBudget) {
+  ZoneStore(AcceptorContext context, int zone, BlockInbox.Budget inboxBudget) {
     this.context = context;
-    this.store = context.store();
+    this.log = context.log();
     this.zone = zone;
-    this.chain = store.getChain(zone);
+    this.chain = log.getChain(zone);
     this.inbox = new BlockInbox(chain, inboxBudget);
     this.tracker = new StandingTracker(context, chain);
-    this.archive = new StoredArchive(context, chain, tracker);
   }
 
-  public void addSyncListener(Runnable listener) {
+  void addSyncListener(Runnable listener) {
     syncListeners.add(listener);
   }
 
-  public ZoneChain getChain() {
+  ZoneChain getChain() {
     return chain;
   }
 
-  public BlockInbox getInbox() {
+  BlockInbox getInbox() {
     return inbox;
   }
 
-  public StandingTracker getTracker() {
+  StandingTracker getTracker() {
     return tracker;
   }
 
-  public ZoneArchive getArchive() {
-    return archive;
+  /**
+   * Passes the stored header at {@code height} to {@code callback}; null if it is absent or cannot
+   * be read now. For the newest released block and later ones, the callback runs inside this call.
+   */
+  void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+    SignedHeader known = chain.findHeader(height);
+    if (known != null || !context.feed().hasTaskCapacity()) {
+      callback.accept(known);
+    } else {
+      context
+          .feed()
+          .<@Nullable SignedHeader>request(
+              (history, reply) -> history.readHeader(zone, height, reply), callback);
+    }
   }
 
-  public long getRejectedCount() {
+  long getRejectedCount() {
     return rejectedCount;
   }
 
   /** Returns whether two disks hold every released block. */
-  public boolean isHistoryReplicated() {
+  boolean isHistoryReplicated() {
     return tracker.getFence() != null
         && Math.min(chain.getReleasedHeight(), repairedHeight) <= chain.getSyncedHeight();
   }
 
   /** Returns whether the unreleased blocks may differ from a peer's, and clears that state. */
-  public boolean takeForkSuspicion() {
+  boolean takeForkSuspicion() {
     boolean suspected = forkSuspected;
     forkSuspected = false;
     return suspected;
   }
 
-  public void applyFence(ZoneFence newFence) {
+  void applyFence(ZoneFence newFence) {
     if (tracker.updateFence(newFence)) {
       dropVoidBlocks(newFence);
     }
@@ -147,10 +155,11 @@ public final class ZoneStore {
     chain.truncateAbove(height);
     repairedHeight = Math.min(repairedHeight, height);
     inbox.clear();
+    context.feed().markChanged(zone);
   }
 
   /** Takes a report that {@code peer} sent after it recognized this process. */
-  public void receiveReport(NodeId peer, ChainReport report) {
+  void receiveReport(NodeId peer, ChainReport report) {
     markReleased(report.released());
     tracker.recordReport(peer, report);
     ZoneFence fence = tracker.getFence();
@@ -175,7 +184,7 @@ public final class ZoneStore {
   }
 
   /** Takes the news that a quorum holds the chain up to {@code id}. */
-  public void markReleased(BlockId id) {
+  void markReleased(BlockId id) {
     if (chain.containsRecent(id)) {
       releaseUpTo(id.height());
     } else if (id.height() > chain.getLastHeight() && earlyReleases.size() < MAX_EARLY_RELEASES) {
@@ -184,7 +193,7 @@ public final class ZoneStore {
   }
 
   /** Takes a block of this zone, whose header is {@code signed}. */
-  public void receiveBlock(SignedHeader signed, byte[] payload, Source source) {
+  void receiveBlock(SignedHeader signed, byte[] payload, Source source) {
     BlockHeader header = signed.header();
     ZoneFence fence = tracker.getFence();
     PublicKey key = fence == null ? null : fence.findKey(header);
@@ -223,11 +232,11 @@ public final class ZoneStore {
   }
 
   /** Appends the verified blocks that follow the chain, while there is room. */
-  public void appendBlocks() {
+  void appendBlocks() {
     BlockId priorLast = chain.getLastId();
     Slot slot;
     while ((slot = inbox.findNextSlot()) != null
-        && store.hasCapacity()
+        && log.hasCapacity()
         && (slot.source == Source.PEER_RELEASED
             || chain.getUnreleasedBytes() < MAX_UNRELEASED_BYTES)) {
       appendBlock(Objects.requireNonNull(slot.block), slot.source);
@@ -235,7 +244,7 @@ public final class ZoneStore {
     }
     BlockId last = chain.getLastId();
     if (!last.equals(priorLast)) {
-      store.getLog().flush(() -> finishSync(last));
+      log.flush(() -> finishSync(last));
     }
   }
 
@@ -257,7 +266,7 @@ public final class ZoneStore {
       return;
     }
     try {
-      store.appendBlock(chain, block);
+      log.appendBlock(chain, block);
     } catch (MalformedException | VerificationException | ArithmeticException e) {
       rejectBlock(header, String.valueOf(e.getMessage()));
       return;
@@ -275,6 +284,7 @@ public final class ZoneStore {
   private void finishSync(BlockId id) {
     chain.markSynced(id);
     syncListeners.forEach(Runnable::run);
+    context.feed().markChanged(zone);
     releaseSettledBlocks();
     appendBlocks();
   }
@@ -299,7 +309,7 @@ public final class ZoneStore {
 
   private void releaseUpTo(long height) {
     while (chain.getReleasedHeight() < height) {
-      archive.publishBlock(store.releaseNext(chain));
+      log.releaseNext(chain);
     }
   }
 
@@ -316,7 +326,7 @@ public final class ZoneStore {
       return;
     }
     comparisonCount++;
-    archive.findHeader(
+    findHeader(
         height,
         stored -> {
           if (stored == null || stored.header().equals(signed.header())) {
@@ -345,7 +355,9 @@ public final class ZoneStore {
     }
     rejectBlock(block.proven().getHeader(), "it conflicts with the stored block of that height");
     if (fence.findKey(stored.header()) != null) {
-      archive.publishEquivocation(stored, block.getSignedHeader());
+      if (context.feed().hasTaskCapacity()) {
+        context.feed().post(history -> history.reportEquivocation(stored, block.getSignedHeader()));
+      }
     }
     // A peer serves an unreleased block up to the cut only if its chain has the cut's hash.
     boolean authoritative =

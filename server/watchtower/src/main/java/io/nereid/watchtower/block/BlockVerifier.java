@@ -12,7 +12,6 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
-import io.nereid.watchtower.history.log.IndexKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -37,15 +36,15 @@ public final class BlockVerifier {
   private record Job(Bytes payload, PublicKey key, Consumer<@Nullable DecodedBlock> callback) {}
 
   private final EventLoop loop;
-  private final IndexKeys keys;
+
   private final int zoneCount;
   private final Deque<Job> queue = new ArrayDeque<>();
   private int runningCount;
   private boolean dispatchScheduled;
 
-  public BlockVerifier(EventLoop loop, IndexKeys keys, int zoneCount) {
+  public BlockVerifier(EventLoop loop, int zoneCount) {
     this.loop = loop;
-    this.keys = keys;
+
     this.zoneCount = zoneCount;
   }
 
@@ -113,7 +112,7 @@ public final class BlockVerifier {
       if (!signed) {
         throw new VerificationException("its signature is invalid");
       }
-      DecodedBlock block = DecodedBlock.decode(payload, keys);
+      DecodedBlock block = DecodedBlock.decode(payload);
       requireWellFormed(block.proven().getBlock());
       return block;
     } catch (MalformedException | VerificationException e) {

@@ -11,30 +11,23 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.merkle.MerkleTree;
-import io.nereid.runtime.disk.RecordLog;
-import io.nereid.watchtower.history.log.BlockIndexer;
-import io.nereid.watchtower.history.log.IndexKeys;
-import io.nereid.watchtower.index.IndexKey;
-import io.nereid.watchtower.index.RecordArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A block whose entries match its header, with everything derived from it off the event loop.
+ * A block whose entries match its header, with what its log records need.
  *
- * @param records its index records, without the one for its log position
  * @param outlineNote the encoded {@link LogNote.Outline}
  */
-public record DecodedBlock(
-    BlockId id, ProvenBlock proven, Bytes payload, RecordArray records, Bytes outlineNote) {
+public record DecodedBlock(BlockId id, ProvenBlock proven, Bytes payload, Bytes outlineNote) {
   private static final Logger LOG = LoggerFactory.getLogger(DecodedBlock.class);
 
   static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class).withVersion(1);
 
   /** Throws {@link MalformedException} or {@link VerificationException} for a bad block. */
-  public static DecodedBlock decode(byte[] payload, IndexKeys keys) {
+  public static DecodedBlock decode(byte[] payload) {
     Decoder in = new Decoder(payload);
     SignedHeader header = HEADER_CODEC.read(in);
     IntStream.Builder offsets = IntStream.builder();
@@ -46,7 +39,6 @@ public record DecodedBlock(
         BlockId.of(proven.getHeader()),
         proven,
         new Bytes(payload),
-        BlockIndexer.indexBlock(keys, block),
         new Bytes(
             new LogNote.Outline(
                     BlockOutline.encode(block, tree, payload, offsets.build().toArray()))
@@ -72,13 +64,5 @@ public record DecodedBlock(
 
   public SignedHeader getSignedHeader() {
     return proven.getBlock().signedHeader();
-  }
-
-  /** Returns all index records of this block, whose record is at {@code position}. Call it once. */
-  public RecordArray indexAt(IndexKeys keys, long position) {
-    long outlineOffset = RecordLog.getNextPosition(0, payload.array());
-    IndexKey key = keys.getZoneKey(IndexKeys.Kind.BLOCKS, proven.getHeader().zone());
-    records.add(key, id.height(), position, (int) outlineOffset);
-    return records;
   }
 }

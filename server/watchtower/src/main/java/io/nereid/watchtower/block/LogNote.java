@@ -2,20 +2,15 @@ package io.nereid.watchtower.block;
 
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.QueryTopics.StoredRevocation;
-import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.watchtower.history.log.IndexKeys;
-import io.nereid.watchtower.index.IndexKey;
-import io.nereid.watchtower.index.RecordArray;
 import java.util.List;
 import java.util.Map;
 
@@ -97,46 +92,5 @@ public sealed interface LogNote {
 
   default byte[] encode() {
     return Codec.of(LogNote.class).withVersion(FORMAT_VERSION).encode(this);
-  }
-
-  /** Returns the index records of this note, which is at {@code position}. */
-  default RecordArray indexAt(IndexKeys keys, long position) {
-    RecordArray records = new RecordArray(1);
-    switch (this) {
-      case Replacement(int zone, long height, _) ->
-          records.add(
-              keys.getZoneKey(IndexKeys.Kind.REPLACEMENTS, zone, height), position, position, 0);
-      case Evidence evidence -> {
-        Inclusion inclusion = evidence.getInclusion();
-        records.add(
-            keys.getZoneKey(
-                IndexKeys.Kind.EVIDENCE,
-                inclusion.header().zone(),
-                inclusion.header().height(),
-                inclusion.index()),
-            position,
-            position,
-            0);
-      }
-      case SealedRevocation(StoredRevocation(Revocation revocation, boolean revokesAll)) -> {
-        Address channel = revocation.terms().channel();
-        IndexKey key = keys.getRevocationKey(revocation.terms());
-        records.add(key, position, position, 0);
-        records.add(
-            keys.getZoneKey(IndexKeys.Kind.SEALED_REVOCATIONS, channel.zone()),
-            position,
-            position,
-            0);
-        IndexKeys.Kind kind =
-            revokesAll ? IndexKeys.Kind.ALL_DELEGATES_REVOKED : IndexKeys.Kind.CHANNEL_REVOCATIONS;
-        int delegateHash = (int) key.high() & Integer.MAX_VALUE;
-        records.add(keys.getChannelKey(kind, channel, null), position, position, delegateHash);
-      }
-      case ConvertedOutline(_, int zone, long height) ->
-          records.add(
-              keys.getZoneKey(IndexKeys.Kind.CONVERTED_OUTLINES, zone), height, position, 0);
-      case Released _, BooksAt _, Outline _, OutlineV1 _ -> {}
-    }
-    return records;
   }
 }

@@ -13,7 +13,7 @@ import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.ArchiveStatus;
+import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneHistory;
 import java.util.HashSet;
 import java.util.List;

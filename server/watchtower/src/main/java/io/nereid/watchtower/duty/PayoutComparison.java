@@ -7,7 +7,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.runtime.EventLoop;
-import io.nereid.watchtower.acceptor.ArchiveStatus;
+import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -11,15 +11,20 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.runtime.Environment;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.disk.RecordLog;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.FileFault;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
 import io.nereid.simulator.Simulation;
+import io.nereid.simulator.Topologies;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
+import io.nereid.watchtower.acceptor.BlockAcceptor;
 import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
 import io.nereid.watchtower.archive.ObjectStore;
-import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.StoreFixture.Leader;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.log.StoreOptions;
@@ -28,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -246,36 +250,45 @@ class ArchiveTest {
 
   @Test
   void interruptedMoveOfUnreleasedBlocksIsFinishedAtTheStart() {
-    Supplier<BlockStore> opener =
-        () ->
-            new BlockStore(
-                bucketHost.getLoop(),
-                bucketHost.getDisk(),
-                host.getNodeId(),
-                fixture.genesis,
-                OPTIONS);
-    BlockStore store = opener.get();
+    RecordLog log = openStore(new ArrayList<>()).getLog();
     for (int height = 1; height <= 3; height++) {
-      store.appendBlock(
-          store.getChain(0),
-          DecodedBlock.decode(
-              BlockReleaser.encodeBlock(idleZone.getBlock(height)), store.getKeys()));
+      log.append(BlockReleaser.encodeBlock(idleZone.getBlock(height)));
     }
-    long endPosition = store.getLog().getEndPosition();
-    store.moveUnreleasedBlocks(endPosition);
-    store.getLog().truncateFrom(listUnreleasedPositions(store).get(1));
-    store.getLog().sync();
+    long endPosition = log.append(BlockReleaser.encodeBlock(idleZone.getBlock(1)));
+    log.sync();
 
-    assertThat(listUnreleasedPositions(opener.get()))
+    List<ZoneChain> chains = new ArrayList<>();
+    openStore(chains);
+
+    assertThat(chains.getFirst().listUnreleasedPositions())
         .hasSize(3)
         .isSorted()
         .allMatch(position -> position > endPosition);
   }
 
-  private static List<Long> listUnreleasedPositions(BlockStore store) {
-    return store.getChain(0).listUnreleased(0).stream()
-        .map(ZoneChain.StoredBlock::position)
-        .toList();
+  /**
+   * Opens a store on the bucket's disk, without starting it, and adds its chains to {@code chains}.
+   */
+  private BlockStore openStore(List<ZoneChain> chains) {
+    Environment node = host.getEnvironment();
+    EventLoop loop = bucketHost.getLoop();
+    return new BlockStore(
+        new Environment(loop, node.network(), bucketHost.getDisk(), node.router(), node.metrics()),
+        loop,
+        fixture.genesis,
+        List.of(0, 1),
+        OPTIONS,
+        (log, replayed) -> {
+          chains.addAll(replayed);
+          return new BlockAcceptor(
+              new AcceptorEnvironment(loop, node.network()),
+              loop,
+              fixture.getStore(0),
+              Topologies.create(2, 3),
+              log,
+              replayed,
+              1);
+        });
   }
 
   @Test

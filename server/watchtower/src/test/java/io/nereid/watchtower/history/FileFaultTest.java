@@ -16,6 +16,7 @@ import io.nereid.simulator.SimulatedDrive;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.history.StoreFixture.Leader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -327,12 +328,23 @@ class FileFaultTest {
     assertThat(host.listIoFailures()).isEmpty();
   }
 
+  /** Reads page by page, since a page from a cold archive ends at its time limit. */
   private Optional<List<StateRecord>> readStates(Address channel) {
     return fixture.read(
         0,
         channel.zone(),
-        history ->
-            history.readStates(new PageQuery(channel, 1, PageQuery.MAX_LIMIT, null)).states());
+        history -> {
+          List<StateRecord> states = new ArrayList<>();
+          List<StateRecord> page;
+          do {
+            page =
+                history
+                    .readStates(
+                        new PageQuery(channel, states.size() + 1, PageQuery.MAX_LIMIT, null))
+                    .states();
+          } while (states.addAll(page));
+          return states;
+        });
   }
 
   private List<String> listPaths(String kind) {

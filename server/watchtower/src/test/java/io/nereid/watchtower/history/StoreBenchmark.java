@@ -26,6 +26,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.WatchtowerNode;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.watchtower.history.log.StoreOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -151,6 +152,7 @@ final class StoreBenchmark {
           environment ->
               WatchtowerNode.start(
                   environment,
+                  new AcceptorEnvironment(environment.loop(), environment.network()),
                   genesis,
                   topology,
                   StoreOptions.DEFAULT,

@@ -18,9 +18,10 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
-import io.nereid.watchtower.acceptor.ArchiveStatus;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.watchtower.history.endpoint.PublicReader;
 import io.nereid.watchtower.history.log.StoreOptions;
+import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
 import java.time.Duration;
@@ -132,7 +133,7 @@ final class StoreFixture {
 
   private final SigningKey operatorKey;
   private final Map<NodeId, WatchtowerClient> clients = new HashMap<>();
-  private final Map<NodeId, List<PublicReader>> readers = new HashMap<>();
+  private final Map<NodeId, WatchtowerStore> stores = new HashMap<>();
   private final LedgerClient operatorClient;
 
   StoreFixture(long seed) {
@@ -185,25 +186,25 @@ final class StoreFixture {
       case ZONE -> clients.put(node, new WatchtowerClient(environment, topology));
       case WATCHTOWER -> {
         LedgerClient ledger = new LedgerClient(environment, genesis);
-        List<PublicReader> opened =
+        WatchtowerStore opened =
             new WatchtowerStore(
-                    new Environment(
-                        environment.loop(),
-                        environment.network(),
-                        diskWrapper.apply(environment.disk()),
-                        environment.router(),
-                        environment.metrics()),
-                    genesis,
-                    topologies.getOrDefault(node, topology),
-                    ledger,
-                    options,
-                    keyGenerations.getOrDefault(node, 1))
-                .listReaders();
+                new Environment(
+                    environment.loop(),
+                    environment.network(),
+                    diskWrapper.apply(environment.disk()),
+                    environment.router(),
+                    environment.metrics()),
+                new AcceptorEnvironment(environment.loop(), environment.network()),
+                genesis,
+                topologies.getOrDefault(node, topology),
+                ledger,
+                options,
+                keyGenerations.getOrDefault(node, 1));
         opened
+            .listArchives()
             .getFirst()
-            .getArchive()
             .addEquivocationListener((first, second) -> equivocations.add(List.of(first, second)));
-        readers.put(node, opened);
+        stores.put(node, opened);
       }
     }
   }
@@ -226,7 +227,11 @@ final class StoreFixture {
   }
 
   PublicReader getReader(int watchtower, int zone) {
-    return Objects.requireNonNull(readers.get(NodeId.ofWatchtower(watchtower))).get(zone);
+    return getStore(watchtower).listReaders().get(zone);
+  }
+
+  WatchtowerStore getStore(int watchtower) {
+    return Objects.requireNonNull(stores.get(NodeId.ofWatchtower(watchtower)));
   }
 
   ArchiveStatus getStatus(int watchtower) {

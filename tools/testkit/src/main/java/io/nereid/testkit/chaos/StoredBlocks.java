@@ -8,7 +8,7 @@ import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.history.WatchtowerStore;
+import io.nereid.watchtower.history.log.BlockStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -42,8 +42,7 @@ final class StoredBlocks {
   private static long recordLog(ChaosRun run, EventLoop loop, Path directory) {
     long blockCount = 0;
     FileIdentity identity =
-        WatchtowerStore.getLogIdentity(
-            run.getCluster().getClientConfig().genesis().computeNetworkId());
+        BlockStore.getLogIdentity(run.getCluster().getClientConfig().genesis().computeNetworkId());
     try (RecordLog log =
         RecordLog.openTolerant(
             loop, new LocalDisk(directory), identity, RecordLog.DEFAULT_SEGMENT_BYTES)) {

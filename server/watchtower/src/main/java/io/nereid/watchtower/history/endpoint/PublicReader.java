@@ -2,9 +2,9 @@ package io.nereid.watchtower.history.endpoint;
 
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.core.Address;
-import io.nereid.watchtower.acceptor.ZoneStore;
 import io.nereid.watchtower.history.read.HistoryReader;
 import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.history.read.StoredArchive;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
 import java.time.Duration;
@@ -23,20 +23,23 @@ public final class PublicReader {
   private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(300);
 
   private final StoreContext context;
-  private final ZoneStore store;
+  private final StoredArchive archive;
   private final ReadBarrier barrier;
   private final SealedRevocations revocations;
 
   public PublicReader(
-      StoreContext context, ZoneStore store, ReadBarrier barrier, SealedRevocations revocations) {
+      StoreContext context,
+      StoredArchive archive,
+      ReadBarrier barrier,
+      SealedRevocations revocations) {
     this.revocations = revocations;
     this.context = context;
-    this.store = store;
+    this.archive = archive;
     this.barrier = barrier;
   }
 
   public ZoneArchive getArchive() {
-    return store.getArchive();
+    return archive;
   }
 
   public SealedRevocations getRevocations() {
@@ -77,7 +80,7 @@ public final class PublicReader {
     context
         .reads()
         .read(
-            store.getChain().getZone(),
+            archive.getZone(),
             channel,
             priority,
             timeout,

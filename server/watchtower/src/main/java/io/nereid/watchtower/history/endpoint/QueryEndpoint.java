@@ -1,6 +1,7 @@
 package io.nereid.watchtower.history.endpoint;
 
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.Blocks;
 import io.nereid.peer.watchtower.QueryTopics.Countersignatures;
@@ -22,12 +23,11 @@ import io.nereid.protocol.core.Address;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.StandingTracker;
-import io.nereid.watchtower.acceptor.ZoneStore;
 import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.history.log.SnapshotStore;
 import io.nereid.watchtower.history.read.HistoryReader;
 import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.history.read.StoredArchive;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers other nodes' queries about one zone. Answers are encoded off the event loop. */
 public final class QueryEndpoint {
-  private final ZoneStore zoneStore;
-  private final StandingTracker tracker;
+  private final StoredArchive archive;
+
   private final StoreContext context;
   private final ReadBarrier barrier;
   private final SnapshotStore snapshots;
@@ -47,15 +47,15 @@ public final class QueryEndpoint {
 
   public QueryEndpoint(
       StoreContext context,
-      ZoneStore zoneStore,
+      StoredArchive archive,
       ReadBarrier barrier,
       SealedRevocations revocations) {
     this.revocations = revocations;
-    this.zoneStore = zoneStore;
-    this.tracker = zoneStore.getTracker();
+    this.archive = archive;
+
     this.context = context;
     this.barrier = barrier;
-    this.zone = zoneStore.getChain().getZone();
+    this.zone = archive.getZone();
     this.zoneCount = context.topology().zoneWatchtowers().size();
     Environment environment = context.environment();
     this.snapshots =
@@ -137,10 +137,7 @@ public final class QueryEndpoint {
                               blocks.readPayloads(fromHeight, Long.MAX_VALUE))),
                   responder);
       case QueryTopics.RecoveredHead(int generation) ->
-          responder.accept(
-              (sender.isReplicaOf(zone) ? tracker.isWitness(generation) : tracker.isReadWitness())
-                  ? new Bytes(QueryTopics.BLOCK_ID.encode(zoneStore.getChain().getLastId()))
-                  : null);
+          findRecoveredHead(sender, generation, responder);
       case QueryTopics.StoreRevocation(Revocation revocation) ->
           revocations.storeRevocation(
               revocation,
@@ -156,6 +153,19 @@ public final class QueryEndpoint {
       case FindSnapshot(long maxHeight) -> snapshots.findSnapshot(maxHeight, responder);
       case GetChunk get -> snapshots.getChunk(get.snapshot(), get.index(), responder);
       case PutChunk put -> snapshots.putChunk(put, responder);
+    }
+  }
+
+  /** Asks the acceptor, since history may lack blocks that it has acknowledged. */
+  private void findRecoveredHead(
+      NodeId sender, int generation, Consumer<@Nullable Bytes> responder) {
+    Consumer<@Nullable BlockId> callback =
+        head ->
+            responder.accept(head == null ? null : new Bytes(QueryTopics.BLOCK_ID.encode(head)));
+    if (sender.isReplicaOf(zone)) {
+      context.store().getAcceptor().findWitnessHead(zone, generation, callback);
+    } else {
+      context.store().getAcceptor().findReadWitnessHead(zone, callback);
     }
   }
 
@@ -194,7 +204,7 @@ public final class QueryEndpoint {
   }
 
   private LinkTotals getLink(int peerZone) {
-    ZoneHead head = zoneStore.getChain().getReleasedHead();
+    ZoneHead head = archive.getHead();
     return head == null ? LinkTotals.ZERO : head.books().getPeer(peerZone);
   }
 
@@ -238,7 +248,8 @@ public final class QueryEndpoint {
     if (hasSegments) {
       readHistory(request, 0, codec, query, responder);
     } else {
-      responder.accept(zoneStore.isHistoryReplicated() ? new Bytes(codec.encode(List.of())) : null);
+      responder.accept(
+          archive.getState().isReplicated() ? new Bytes(codec.encode(List.of())) : null);
     }
   }
 
@@ -268,7 +279,7 @@ public final class QueryEndpoint {
       Codec<T> codec,
       Function<HistoryReader, T> query,
       Consumer<@Nullable Bytes> responder) {
-    if (zoneStore.getChain().getReleasedHeight() < minHeight) {
+    if (archive.getReleasedHeight() < minHeight) {
       responder.accept(null);
     } else {
       // A zone turns the answer into receipts, which must survive the loss of this disk. The check
@@ -281,7 +292,7 @@ public final class QueryEndpoint {
               selectPriority(request),
               Duration.ofMillis(request.timeoutMillis()),
               blocks -> new Bytes(codec.encode(query.apply(new HistoryReader(blocks, context)))),
-              answer -> responder.accept(zoneStore.isHistoryReplicated() ? answer : null));
+              answer -> responder.accept(archive.getState().isReplicated() ? answer : null));
     }
   }
 }

@@ -5,10 +5,9 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.StandingTracker;
-import io.nereid.watchtower.acceptor.ZoneChain;
-import io.nereid.watchtower.acceptor.ZoneStore;
+import io.nereid.watchtower.acceptor.BlockAcceptor;
 import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.history.read.StoredArchive;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,29 +27,27 @@ public final class ReadBarrier {
   private final EventLoop loop;
   private final WatchtowerClient client;
   private final List<NodeId> watchtowers;
-  private final ZoneChain chain;
-  private final StandingTracker tracker;
+  private final StoredArchive archive;
+  private final BlockAcceptor acceptor;
 
   /** The rounds whose callbacks have not run, oldest first. */
   private final List<Round> rounds = new ArrayList<>();
 
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
 
-  public ReadBarrier(StoreContext context, WatchtowerClient client, ZoneStore store) {
+  public ReadBarrier(StoreContext context, WatchtowerClient client, StoredArchive archive) {
     this.loop = context.environment().loop();
     this.client = client;
-    this.chain = store.getChain();
-    this.tracker = store.getTracker();
-    this.watchtowers = context.topology().getWatchtowers(chain.getZone());
-    store
-        .getArchive()
-        .addBlockListener(
-            _ -> {
-              if (!rounds.isEmpty()) {
-                loop.execute(this::advanceRounds);
-              }
-            });
-    context.listPeers(chain.getZone()).forEach(this::scheduleConfirmation);
+    this.archive = archive;
+    this.acceptor = context.store().getAcceptor();
+    this.watchtowers = context.topology().getWatchtowers(archive.getZone());
+    archive.addBlockListener(
+        _ -> {
+          if (!rounds.isEmpty()) {
+            loop.execute(this::advanceRounds);
+          }
+        });
+    context.listPeers(archive.getZone()).forEach(this::scheduleConfirmation);
   }
 
   private void scheduleConfirmation(NodeId peer) {
@@ -62,15 +59,15 @@ public final class ReadBarrier {
    * the recovery, after which the peers form no new quorum with an earlier process.
    */
   private void requestConfirmation(NodeId peer) {
-    if (!tracker.isWitness(0)) {
+    if (!archive.getState().recovery().isWitness()) {
       scheduleConfirmation(peer);
-    } else if (!tracker.isReadWitness()) {
+    } else if (!archive.getState().recovery().isReadWitness()) {
       client.queryRecoveredHead(
           peer,
-          chain.getZone(),
+          archive.getZone(),
           head -> {
             if (head != null) {
-              tracker.receiveWitnessHeight(peer, head.height());
+              acceptor.receiveWitnessHeight(archive.getZone(), peer, head.height());
             }
             scheduleConfirmation(peer);
           });
@@ -90,7 +87,7 @@ public final class ReadBarrier {
 
   private void advanceRounds() {
     for (Round round : List.copyOf(rounds)) {
-      if (round.isCoveredBy(chain.getReleasedHeight())) {
+      if (round.isCoveredBy(archive.getReleasedHeight())) {
         completeRound(round, true);
       }
     }
@@ -111,10 +108,10 @@ public final class ReadBarrier {
               completeRound(round, false);
               advanceRounds();
             });
-    round.lastBooksHeight = tracker.findLastBooksHeight();
+    round.lastBooksHeight = archive.findLastBooksHeight();
     if (round.lastBooksHeight == null) {
       round.ledgerRequest =
-          tracker.fetchLastBooksHeight(
+          archive.fetchLastBooksHeight(
               height -> {
                 round.lastBooksHeight = height;
                 advanceRounds();
@@ -123,7 +120,7 @@ public final class ReadBarrier {
     for (NodeId watchtower : watchtowers) {
       client.queryRecoveredHead(
           watchtower,
-          chain.getZone(),
+          archive.getZone(),
           head -> {
             if (head != null) {
               round.heights.add(head.height());

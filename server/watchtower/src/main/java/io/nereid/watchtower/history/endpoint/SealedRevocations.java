@@ -11,11 +11,11 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.ZoneStore;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.HistoryReader;
 import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.history.read.StoredArchive;
 import io.nereid.watchtower.index.IndexView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ public final class SealedRevocations {
   private final StoreContext context;
   private final EventLoop loop;
   private final WatchtowerClient client;
-  private final ZoneStore store;
+  private final StoredArchive archive;
   private final int zone;
 
   /** Tells peers that their positions are void, since a restart may follow a restore. */
@@ -58,13 +58,13 @@ public final class SealedRevocations {
   /** The other peers that have answered. */
   private final Set<NodeId> partlyCopiedPeers = new HashSet<>();
 
-  public SealedRevocations(StoreContext context, WatchtowerClient client, ZoneStore store) {
+  public SealedRevocations(StoreContext context, WatchtowerClient client, StoredArchive archive) {
     this.context = context;
     this.loop = context.environment().loop();
     this.client = client;
-    this.store = store;
-    this.zone = store.getChain().getZone();
-    this.processId = context.incarnations().getIncarnation(context.getNetwork().getLocalNode());
+    this.archive = archive;
+    this.zone = archive.getZone();
+    this.processId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     context.listPeers(zone).forEach(peer -> scheduleCopy(peer, new ListRevocations(0, 0)));
   }
 
@@ -166,7 +166,7 @@ public final class SealedRevocations {
             return;
           }
           added.forEach(it -> context.store().appendNote(new LogNote.SealedRevocation(it)));
-          context.store().getLog().flush(() -> callback.accept(true));
+          context.store().flushLog(() -> callback.accept(true));
         });
   }
 
@@ -220,7 +220,7 @@ public final class SealedRevocations {
   }
 
   private void copyPage(NodeId peer, ListRevocations query) {
-    boolean isKnownUnsealed = !isSealed() && store.getTracker().getStatus().ledgerFresh();
+    boolean isKnownUnsealed = !isSealed() && archive.getStatus().ledgerFresh();
     if (isKnownUnsealed) {
       // No revocation precedes the seal.
       copiedPeers.add(peer);
@@ -274,12 +274,12 @@ public final class SealedRevocations {
   }
 
   private boolean isSealed() {
-    return store.getTracker().getStatus().sealed();
+    return archive.getStatus().sealed();
   }
 
   /** A watchtower without the ledger does not learn of a seal. */
   private boolean isSealExcluded() {
-    return !isSealed() && Objects.equals(store.getTracker().findLastBooksHeight(), 0L);
+    return !isSealed() && Objects.equals(archive.findLastBooksHeight(), 0L);
   }
 
   private <T> void read(Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {

@@ -11,6 +11,8 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.RecordArray;
@@ -33,13 +35,18 @@ public final class BlockIndexer {
     this.records = new RecordArray(2 * header.entryCount() + 1);
   }
 
-  public static RecordArray indexBlock(IndexKeys keys, SignedBlock block) {
+  /** Returns the records of {@code decoded}, which is at {@code position} of the log. */
+  public static RecordArray indexBlock(IndexKeys keys, DecodedBlock decoded, long position) {
+    SignedBlock block = decoded.proven().getBlock();
     BlockIndexer indexer = new BlockIndexer(keys, block.header());
     for (int offset = 0; offset < block.entries().size(); offset++) {
       indexer.indexEntry(block.entries().get(offset), offset);
     }
     indexer.lastDebits.forEach((peer, last) -> indexer.addLink(Kind.LINK_DEBITS, peer, last, 0));
     indexer.lastCredits.forEach((peer, last) -> indexer.addLink(Kind.LINK_CREDITS, peer, last, 0));
+    long outlineOffset = RecordLog.getNextPosition(0, decoded.payload().array());
+    indexer.records.add(
+        keys.getZoneKey(Kind.BLOCKS, indexer.zone), indexer.height, position, (int) outlineOffset);
     return indexer.records;
   }
 

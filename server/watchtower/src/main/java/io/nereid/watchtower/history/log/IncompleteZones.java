@@ -25,9 +25,9 @@ public final class IncompleteZones {
 
   /**
    * Deletes the index if an incomplete zone has returned. Its rebuild then fetches the missing
-   * blocks. Must precede the opening of the {@link BlockStore}.
+   * blocks. Must precede the opening of the index.
    */
-  public static void resetReturnedZones(Disk disk, List<Integer> assignedZones) {
+  static void resetReturnedZones(Disk disk, List<Integer> assignedZones) {
     IncompleteZones zones = new IncompleteZones(disk);
     List<Integer> returned = assignedZones.stream().filter(zones::containsZone).toList();
     if (!returned.isEmpty()) {

@@ -1,8 +1,12 @@
 package io.nereid.watchtower.history.log;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.watchtower.acceptor.LogCheckpoint;
 import io.nereid.watchtower.block.LogNote;
+import io.nereid.watchtower.block.ZoneHead;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -15,6 +19,26 @@ import java.util.List;
  */
 public record IndexBoundary(long position, long unindexedPosition, List<LogNote.Released> heads) {
   private static final Codec<IndexBoundary> CODEC = Codec.of(IndexBoundary.class).withVersion(1);
+
+  /**
+   * Returns the boundary at {@code checkpoint}. No block from {@code detachedPosition} on counts as
+   * indexed.
+   */
+  static IndexBoundary of(LogCheckpoint checkpoint, long detachedPosition) {
+    long unindexedPosition = Math.min(checkpoint.position(), detachedPosition);
+    List<LogNote.Released> heads = new ArrayList<>();
+    for (LogCheckpoint.ChainState chain : checkpoint.chains()) {
+      ZoneHead head = chain.released();
+      heads.add(
+          new LogNote.Released(
+              chain.zone(),
+              head == null ? BlockId.EMPTY_CHAIN : BlockId.of(head.block().header())));
+      for (long position : chain.unreleased()) {
+        unindexedPosition = Math.min(unindexedPosition, position);
+      }
+    }
+    return new IndexBoundary(checkpoint.position(), unindexedPosition, heads);
+  }
 
   /** No bytes stand for the start of the log. */
   public static IndexBoundary decode(Bytes bytes) {

@@ -53,6 +53,13 @@ public record StoreOptions(
         null);
   }
 
+  /**
+   * Returns whether the index flushes {@code recordCount} records, which cover {@code logBytes}.
+   */
+  boolean isFlushDue(int recordCount, long logBytes) {
+    return recordCount >= flushRecords || (recordCount > 0 && logBytes >= flushLogBytes);
+  }
+
   public StoreOptions withSharedArchive(@Nullable ObjectStore archive) {
     return new StoreOptions(
         flushRecords,

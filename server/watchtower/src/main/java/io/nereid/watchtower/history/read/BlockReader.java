@@ -14,6 +14,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.archive.LruCache;
+import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.BlockStore;
@@ -54,8 +55,6 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
 
   record BlockKey(int zone, long height) {}
 
-  private static final long MAX_BATCH_BYTES = 2 << 20;
-  private static final int MAX_BATCH_BLOCKS = 1_024;
   private static final int TYPICAL_ENTRY_BYTES = 400;
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
   private static final int MAX_OUTLINED_BLOCKS = 64;
@@ -205,13 +204,14 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   public List<Bytes> readPayloads(long fromHeight, long toHeight) {
     List<Bytes> payloads = new ArrayList<>();
     long byteCount = 0;
-    for (IndexEntry entry : listBlockEntries(fromHeight, MAX_BATCH_BLOCKS)) {
+    for (IndexEntry entry : listBlockEntries(fromHeight, BlockBatches.MAX_BLOCKS)) {
       if (entry.sequence() > toHeight) {
         break;
       }
       // A corrupt block ends the batch, and fails the next request.
       byte[] payload = payloads.isEmpty() ? readPayload(entry) : tryReadPayload(entry);
-      if (payload == null || !fitsBatch(payloads.size(), byteCount, payload.length)) {
+      if (payload == null
+          || !BlockBatches.hasCapacity(payloads.size(), byteCount, payload.length)) {
         break;
       }
       payloads.add(new Bytes(payload));
@@ -265,11 +265,6 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     } catch (CorruptBlockException e) {
       return null;
     }
-  }
-
-  public static boolean fitsBatch(int blockCount, long batchBytes, int blockBytes) {
-    return blockCount == 0
-        || (blockCount < MAX_BATCH_BLOCKS && batchBytes + blockBytes <= MAX_BATCH_BYTES);
   }
 
   private byte @Nullable [] findPayload(long height) {

@@ -80,7 +80,7 @@ public final class OutlineConverter {
     }
     step.notes.forEach(store::appendNote);
     Duration pause = Duration.ofNanos(Math.min(PAUSE_FACTOR * elapsedNanos, MAX_PAUSE.toNanos()));
-    store.getLog().flush(() -> loop.schedule(pause, this::start));
+    store.flushLog(() -> loop.schedule(pause, this::start));
   }
 
   private static Step convertBlocks(BlockReader blocks, long minHeight) {
@@ -96,7 +96,7 @@ public final class OutlineConverter {
       // A corrupt block is skipped. The scrubber replaces it, and reads take the whole copy.
       byte[] payload = blocks.tryReadPayload(entry);
       if (payload != null) {
-        byte[] note = DecodedBlock.decode(payload, blocks.keys).outlineNote().array();
+        byte[] note = DecodedBlock.decode(payload).outlineNote().array();
         LogNote.Outline outline = (LogNote.Outline) LogNote.decode(note);
         notes.add(new LogNote.ConvertedOutline(outline.outline(), blocks.zone, entry.sequence()));
       }

@@ -1,24 +1,20 @@
 package io.nereid.watchtower.history.read;
 
+import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.Incarnations;
-import io.nereid.watchtower.acceptor.LedgerLease;
-import io.nereid.watchtower.block.BlockVerifier;
 import io.nereid.watchtower.history.log.BlockStore;
 import java.util.List;
 
-/** What the zones of one watchtower share. */
+/** What the zones of one watchtower's history share. */
 public record StoreContext(
     Environment environment,
     Topology topology,
     BlockStore store,
-    BlockVerifier verifier,
     ReadPool reads,
-    Incarnations incarnations,
-    LedgerLease lease) {
+    LedgerClient ledger) {
   public Network getNetwork() {
     return environment.network();
   }

@@ -4,12 +4,14 @@ import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.ArchiveStatus;
-import io.nereid.watchtower.acceptor.StandingTracker;
 import io.nereid.watchtower.acceptor.ZoneChain;
-import io.nereid.watchtower.acceptor.ZoneStore;
+import io.nereid.watchtower.acceptor.ZoneFence;
+import io.nereid.watchtower.acceptor.ZoneState;
+import io.nereid.watchtower.block.HashWindow;
 import io.nereid.watchtower.block.ZoneHead;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,74 +20,162 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The read side of a {@link ZoneStore}. Owned by the event loop. */
+/** History's view of one zone, as of the acceptor's last update. Owned by history's loop. */
 public final class StoredArchive implements ZoneArchive {
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
   private final StoreContext context;
-  private final ZoneChain chain;
-  private final StandingTracker tracker;
+  private final int zone;
+  private final HashWindow recentHashes;
   private final List<Consumer<ProvenBlock>> blockListeners = new ArrayList<>();
   private final List<BiConsumer<SignedHeader, SignedHeader>> equivocationListeners =
       new ArrayList<>();
+  private ZoneState state;
 
-  public StoredArchive(StoreContext context, ZoneChain chain, StandingTracker tracker) {
+  public StoredArchive(StoreContext context, ZoneState initialState) {
     this.context = context;
-    this.chain = chain;
-    this.tracker = tracker;
+    this.zone = initialState.zone();
+    this.state = initialState;
+    ZoneHead head = context.store().findReleasedHead(zone);
+    BlockId id = head == null ? BlockId.EMPTY_CHAIN : BlockId.of(head.block().header());
+    this.recentHashes = new HashWindow(id.height(), id.hash());
   }
 
   @Override
   public int getZone() {
-    return chain.getZone();
+    return zone;
   }
 
   @Override
   public @Nullable ZoneHead getHead() {
-    return chain.getReleasedHead();
+    return context.store().findReleasedHead(zone);
+  }
+
+  public long getReleasedHeight() {
+    ZoneHead head = getHead();
+    return head == null ? 0 : head.getHeight();
+  }
+
+  public ZoneState getState() {
+    return state;
+  }
+
+  public void setState(ZoneState newState) {
+    state = newState;
   }
 
   @Override
   public ArchiveStatus getStatus() {
-    return tracker.getStatus();
+    ZoneFence fence = state.fence();
+    return new ArchiveStatus(
+        zone,
+        state.synced(),
+        getReleasedHeight(),
+        fence == null ? 0 : fence.account().booksHeight(),
+        fence == null ? 0 : fence.getGeneration(),
+        fence != null && fence.isRetired(),
+        fence != null && fence.account().isSealed(),
+        state.recovery().isRecovering(),
+        state.recovery().isAwaitingBackfill(),
+        state.recovery().isOutdated(),
+        isLedgerFresh());
+  }
+
+  private boolean isLedgerFresh() {
+    return state.lease().isFresh(context.environment().loop().nanoTime());
   }
 
   @Override
   public boolean hasRecovered(Set<NodeId> lostPeers) {
-    return tracker.hasRecovered(lostPeers);
+    List<NodeId> remainingPeers =
+        context.listPeers(zone).stream().filter(peer -> !lostPeers.contains(peer)).toList();
+    return state.contradiction() == null
+        && (!state.recovery().isRecovering()
+            || (!remainingPeers.isEmpty()
+                && state.recovery().sufficientPeers().containsAll(remainingPeers)));
+  }
+
+  /**
+   * Returns the height of a sealed zone's books, 0 for a zone that is not sealed, or null if the
+   * ledger may know more. A countdown that starts after the lease's head outlasts the lease.
+   */
+  public @Nullable Long findLastBooksHeight() {
+    ZoneFence fence = state.fence();
+    if (fence != null && fence.disputes().isFrozen()) {
+      return fence.account().booksHeight();
+    }
+    boolean isSealExcluded =
+        fence != null
+            && !fence.account().isSealed()
+            && fence.account().unacknowledgedSince() == 0
+            && isLedgerFresh();
+    return isSealExcluded ? Long.valueOf(0) : null;
+  }
+
+  /** Asks the ledger for the value of {@link #findLastBooksHeight}. */
+  public Cancellable fetchLastBooksHeight(LongConsumer callback) {
+    return context
+        .ledger()
+        .fetchFreshHead(
+            head -> callback.accept(head.isSealed(zone) ? head.getZone(zone).booksHeight() : 0));
   }
 
   @Override
   public boolean hasRecentHeader(BlockHeader header) {
-    return header.height() <= chain.getReleasedHeight() && chain.containsRecent(BlockId.of(header));
+    return recentHashes.findHash(header.height()) instanceof Hash hash
+        && hash.equals(BlockId.of(header).hash());
   }
 
   @Override
   public void findHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-    SignedHeader known = chain.findHeader(height);
-    if (known != null) {
-      callback.accept(known);
-    } else {
-      context.reads().read(getZone(), blocks -> blocks.findHeader(height), callback);
-    }
+    findHeader(
+        height,
+        callback,
+        () -> context.reads().read(zone, blocks -> blocks.findHeader(height), callback));
   }
 
   @Override
   public void lookUpHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-    if (chain.findHeader(height) != null) {
-      findHeader(height, callback);
-    } else {
+    findHeader(
+        height,
+        callback,
+        () ->
+            context
+                .reads()
+                .read(
+                    zone,
+                    null,
+                    ReadPriority.RESUBMISSION,
+                    LOOKUP_TIMEOUT,
+                    blocks -> blocks.findHeader(height),
+                    callback));
+  }
+
+  /** Runs {@code readFromLog} instead of {@code callback} for a block before the released head. */
+  private void findHeader(
+      long height, Consumer<@Nullable SignedHeader> callback, Runnable readFromLog) {
+    if (height > getReleasedHeight()) {
       context
-          .reads()
-          .read(
-              getZone(),
-              null,
-              ReadPriority.RESUBMISSION,
-              LOOKUP_TIMEOUT,
-              blocks -> blocks.findHeader(height),
-              callback);
+          .store()
+          .getAcceptor()
+          .findHeader(
+              zone,
+              height,
+              header -> {
+                // The acceptor may have released the block and later ones meanwhile.
+                if (header == null && height <= getReleasedHeight()) {
+                  readFromLog.run();
+                } else {
+                  callback.accept(header);
+                }
+              });
+    } else if (getHead() instanceof ZoneHead head && head.getHeight() == height) {
+      callback.accept(head.block());
+    } else {
+      readFromLog.run();
     }
   }
 
@@ -105,6 +195,12 @@ public final class StoredArchive implements ZoneArchive {
   @Override
   public void addEquivocationListener(BiConsumer<SignedHeader, SignedHeader> listener) {
     equivocationListeners.add(listener);
+  }
+
+  /** Takes the id of the next released block. */
+  public void addRecentBlock(BlockId id) {
+    recentHashes.append(id.hash());
+    recentHashes.removeBelow(id.height() - ZoneChain.RECENT_HASH_COUNT);
   }
 
   public void publishBlock(ProvenBlock block) {

@@ -4,7 +4,6 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.ArchiveStatus;
 import io.nereid.watchtower.block.ZoneHead;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -40,7 +39,8 @@ public interface ZoneArchive {
 
   /**
    * Passes the stored header at {@code height}, actionable or not, to {@code callback}; null if it
-   * is absent or cannot be read now. For a recent block the callback runs inside this call.
+   * is absent or cannot be read now. For the newest actionable block the callback runs inside this
+   * call.
    */
   void findHeader(long height, Consumer<@Nullable SignedHeader> callback);
 

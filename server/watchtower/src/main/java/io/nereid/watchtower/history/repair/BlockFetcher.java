@@ -10,6 +10,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.ZoneFence;
+import io.nereid.watchtower.block.BlockVerifier;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.read.StoreContext;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class BlockFetcher {
 
   private final StoreContext context;
   private final EventLoop loop;
+  private final BlockVerifier verifier;
   private final IntFunction<@Nullable ZoneFence> fenceOfZone;
   private final Map<Long, Fetch> fetches = new HashMap<>();
 
@@ -48,6 +50,7 @@ public final class BlockFetcher {
   public BlockFetcher(StoreContext context, IntFunction<@Nullable ZoneFence> fenceOfZone) {
     this.context = context;
     this.loop = context.environment().loop();
+    this.verifier = new BlockVerifier(loop, context.topology().getZoneCount());
     this.fenceOfZone = fenceOfZone;
     // Random, so that a response to an earlier process matches nothing.
     this.nextRequestId = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
@@ -118,22 +121,20 @@ public final class BlockFetcher {
       Map<Integer, Optional<DecodedBlock>> results = new TreeMap<>();
       for (int i = 0; i < keys.size(); i++) {
         int index = i;
-        context
-            .verifier()
-            .verify(
-                payloads.get(i).array(),
-                keys.get(i),
-                block -> {
-                  results.put(index, Optional.ofNullable(block));
-                  if (results.size() == keys.size()) {
-                    finishAttempt(
-                        source,
-                        results.values().stream()
-                            .takeWhile(Optional::isPresent)
-                            .flatMap(Optional::stream)
-                            .toList());
-                  }
-                });
+        verifier.verify(
+            payloads.get(i).array(),
+            keys.get(i),
+            block -> {
+              results.put(index, Optional.ofNullable(block));
+              if (results.size() == keys.size()) {
+                finishAttempt(
+                    source,
+                    results.values().stream()
+                        .takeWhile(Optional::isPresent)
+                        .flatMap(Optional::stream)
+                        .toList());
+              }
+            });
       }
     }
 

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.history.repair;
 
+import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.IndexEntry;
@@ -129,7 +130,7 @@ final class BlockRestorer {
     for (IndexEntry entry : blocks.listBlockEntries(fromHeight, MAX_BATCH_BLOCKS)) {
       if (entry.location() >= range.toPosition
           || entry.sequence() > range.toHeight
-          || !BlockReader.fitsBatch(count, blocks.getReadBytes(), 0)) {
+          || !BlockBatches.hasCapacity(count, blocks.getReadBytes(), 0)) {
         break;
       }
       boolean isReadable = blocks.isReadable(entry);
@@ -165,8 +166,7 @@ final class BlockRestorer {
             context.store().replaceBlocks(blocks);
             context
                 .store()
-                .getLog()
-                .flush(() -> continueWith(range.resumeAt(range.fromHeight + blocks.size())));
+                .flushLog(() -> continueWith(range.resumeAt(range.fromHeight + blocks.size())));
           }
         });
   }

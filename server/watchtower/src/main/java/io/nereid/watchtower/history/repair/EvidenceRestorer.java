@@ -2,6 +2,7 @@ package io.nereid.watchtower.history.repair;
 
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.read.BlockReader;
@@ -109,7 +110,7 @@ final class EvidenceRestorer {
     } else {
       LOG.info("Restored {} retained records of zone {}", batch.notes.size(), zone);
       batch.notes.forEach(store::appendNote);
-      store.getLog().flush(() -> startBatch(nextStopHeight));
+      store.flushLog(() -> startBatch(nextStopHeight));
     }
   }
 
@@ -122,7 +123,7 @@ final class EvidenceRestorer {
     for (;
         height > stopHeight
             && notes.size() < MAX_BATCH_NOTES
-            && BlockReader.fitsBatch((int) (topHeight - height), blocks.getReadBytes(), 0);
+            && BlockBatches.hasCapacity((int) (topHeight - height), blocks.getReadBytes(), 0);
         height--) {
       try {
         notes.addAll(policy.listMissingNotes(height));

@@ -4,9 +4,9 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import io.nereid.watchtower.archive.EncodedBlock;
+import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.log.BlockStore;
-import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.LostBlock;
 import io.nereid.watchtower.index.RunBuilder;
@@ -150,13 +150,11 @@ final class IndexRepair {
             loop.schedule(RETRY_DELAY, () -> store.getIndex().cancelRebuild(builder));
           } else if (builder.hasUnsavedProgress()) {
             // The replacements that the parts rely on are durable before they are.
-            store
-                .getLog()
-                .flush(
-                    () -> {
-                      store.getIndex().saveRebuildProgress(builder);
-                      scanNext(builder, scan, List.of());
-                    });
+            store.flushLog(
+                () -> {
+                  store.getIndex().saveRebuildProgress(builder);
+                  scanNext(builder, scan, List.of());
+                });
           } else if (result.isArchiveUnavailable) {
             loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
           } else if (result.gap != null
@@ -166,7 +164,7 @@ final class IndexRepair {
             fetchGap(builder, scan, result.gap);
           } else if (scan.isComplete()) {
             // The replacements that the run relies on are durable before it is.
-            store.getLog().flush(() -> store.getIndex().finishRebuild(builder));
+            store.flushLog(() -> store.getIndex().finishRebuild(builder));
           } else {
             scanNext(builder, scan, List.of());
           }
@@ -206,14 +204,12 @@ final class IndexRepair {
       int zone, long fromHeight, long toHeight, List<DecodedBlock> blocks) {
     for (long byteCount = 0;
         fromHeight + blocks.size() <= toHeight
-            && BlockReader.fitsBatch(blocks.size(), byteCount, 0); ) {
+            && BlockBatches.hasCapacity(blocks.size(), byteCount, 0); ) {
       ProvenBlock block = store.getArchive().findBlock(zone, fromHeight + blocks.size());
       if (block == null) {
         return;
       }
-      blocks.add(
-          DecodedBlock.decode(
-              EncodedBlock.encode(block.getBlock()).payload().array(), store.getKeys()));
+      blocks.add(DecodedBlock.decode(EncodedBlock.encode(block.getBlock()).payload().array()));
       byteCount += blocks.getLast().payload().size();
     }
   }

@@ -7,8 +7,10 @@ import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
+import io.nereid.watchtower.history.log.BlockIndexer;
 import io.nereid.watchtower.history.log.IndexBoundary;
 import io.nereid.watchtower.history.log.IndexKeys;
+import io.nereid.watchtower.history.log.NoteIndexer;
 import io.nereid.watchtower.index.RunBuilder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -154,14 +156,14 @@ final class RunScan {
           && header.height() > zone.indexedHeight
           && header.height() <= zone.endHeight) {
         zone.unreleased.put(
-            header.height(), new StoredBlock(DecodedBlock.decode(record, keys), position));
+            header.height(), new StoredBlock(DecodedBlock.decode(record), position));
       }
     } else {
       LogNote note = LogNote.decode(record);
       if (note instanceof LogNote.Released released) {
         releases.add(released);
       } else if (position >= start.position()) {
-        builder.addAll(note.indexAt(keys, position));
+        builder.addAll(NoteIndexer.indexNote(keys, note, position));
       }
     }
   }
@@ -190,7 +192,7 @@ final class RunScan {
   }
 
   private void indexBlock(ZoneProgress zone, StoredBlock stored) {
-    builder.addAll(stored.block.indexAt(keys, stored.position));
+    builder.addAll(BlockIndexer.indexBlock(keys, stored.block, stored.position));
     zone.indexedHeight = stored.block.id().height();
     zone.indexedPosition = stored.position;
     zone.unreleased.remove(zone.indexedHeight);

@@ -3,7 +3,6 @@ package io.nereid.watchtower.history.trim;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.block.LogNote;
@@ -143,7 +142,7 @@ public final class LogTrimmer {
         new Trim(endPosition, heights).startTasks();
         return;
       }
-      store.moveUnreleasedBlocks(endPosition);
+      store.getAcceptor().moveUnreleasedBlocks(endPosition);
     }
     loop.schedule(CHECK_PERIOD, this::startTrimIfDue);
   }
@@ -237,14 +236,14 @@ public final class LogTrimmer {
     }
 
     private void appendNotes(TrimTask task, Iterator<LogNote> notes) {
-      RecordLog log = store.getLog();
+
       if (notes.hasNext()) {
-        long startPosition = log.getEndPosition();
-        while (notes.hasNext() && log.getEndPosition() - startPosition < MAX_BYTES_PER_SYNC) {
-          store.appendNote(notes.next());
+        long byteCount = 0;
+        while (notes.hasNext() && byteCount < MAX_BYTES_PER_SYNC) {
+          byteCount += store.appendNote(notes.next());
         }
-        retainedBytes += log.getEndPosition() - startPosition;
-        log.flush(() -> appendNotes(task, notes));
+        retainedBytes += byteCount;
+        store.flushLog(() -> appendNotes(task, notes));
       } else if (task.isComplete()) {
         runningCount--;
         startTasks();

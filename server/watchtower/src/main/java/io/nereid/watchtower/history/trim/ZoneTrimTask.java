@@ -41,7 +41,7 @@ final class ZoneTrimTask implements TrimTask {
 
   ZoneTrimTask(BlockStore store, int zone, boolean isAssigned, long endPosition) {
     this.incompleteZones = store.getIncompleteZones();
-    this.movedHead = isAssigned ? null : store.getChain(zone).getReleasedHead();
+    this.movedHead = isAssigned ? null : store.findReleasedHead(zone);
     this.zone = zone;
     this.emptyBooks = store.getEmptyBooks();
     this.endPosition = endPosition;

@@ -1,4 +1,4 @@
-package io.nereid.watchtower.acceptor;
+package io.nereid.watchtower.history.read;
 
 import io.nereid.peer.watchtower.BlockId;
 

@@ -1,9 +1,8 @@
-package io.nereid.watchtower.history;
+package io.nereid.watchtower.acceptor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.Incarnations;
 import io.nereid.watchtower.acceptor.PeerTopics.Heartbeat;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,37 +1,37 @@
-package io.nereid.watchtower.acceptor;
+package io.nereid.watchtower.history;
 
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.watchtower.acceptor.Lease;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A watchtower's view of the ledger. It is fresh for half a challenge window after each request for
  * a head that the ledger answered. Owned by the event loop.
  */
-public final class LedgerLease {
+final class LedgerLease {
   private static final int RENEWALS_PER_LEASE = 8;
   private static final Duration MAX_RENEWAL_PERIOD = Duration.ofSeconds(10);
 
   private final EventLoop loop;
   private final LedgerClient ledger;
-  private final Consumer<LedgerHead> onHead;
+  private final BiConsumer<LedgerHead, Lease> onHead;
   private final long leaseNanos;
   private final long renewalNanos;
   private @Nullable Cancellable request;
   private long requestNanos;
-  private long grantNanos;
-  private boolean granted;
+  private Lease lease = Lease.NONE;
 
-  /** {@code onHead} receives the first fresh head, and every later head. */
-  public LedgerLease(
-      EventLoop loop, LedgerClient ledger, Genesis genesis, Consumer<LedgerHead> onHead) {
+  /** {@code onHead} receives the first fresh head, and every later head, with the current lease. */
+  LedgerLease(
+      EventLoop loop, LedgerClient ledger, Genesis genesis, BiConsumer<LedgerHead, Lease> onHead) {
     this.loop = loop;
     this.ledger = ledger;
     this.onHead = onHead;
@@ -41,22 +41,13 @@ public final class LedgerLease {
     this.renewalNanos = Math.min(leaseNanos / RENEWALS_PER_LEASE, MAX_RENEWAL_PERIOD.toNanos());
     ledger.followHead(
         head -> {
-          if (granted) {
-            onHead.accept(head);
+          if (lease.isGranted()) {
+            onHead.accept(head, lease);
           }
         });
   }
 
-  boolean isFresh() {
-    return granted && loop.nanoTime() - grantNanos < leaseNanos;
-  }
-
-  /** Reads a current head without renewing the lease. */
-  Cancellable fetchFreshHead(Consumer<LedgerHead> callback) {
-    return ledger.fetchFreshHead(callback);
-  }
-
-  public void tick() {
+  void tick() {
     long nowNanos = loop.nanoTime();
     // The lease runs from the request, so a request that has waited long is worth little.
     if (request != null && nowNanos - requestNanos < leaseNanos / 2) {
@@ -64,7 +55,7 @@ public final class LedgerLease {
     }
     if (request != null) {
       request.cancel();
-    } else if (granted && nowNanos - grantNanos < renewalNanos) {
+    } else if (lease.isFresh(nowNanos + leaseNanos - renewalNanos)) {
       return;
     }
     requestNanos = nowNanos;
@@ -72,9 +63,8 @@ public final class LedgerLease {
         ledger.fetchFreshHead(
             head -> {
               request = null;
-              granted = true;
-              grantNanos = nowNanos;
-              onHead.accept(Objects.requireNonNullElse(ledger.getHead(), head));
+              lease = new Lease(true, nowNanos + leaseNanos);
+              onHead.accept(Objects.requireNonNullElse(ledger.getHead(), head), lease);
             });
   }
 }

@@ -1,0 +1,24 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.block.BlockVerifier;
+import java.util.List;
+
+/** What the zones of one acceptor share. */
+record AcceptorContext(
+    EventLoop loop,
+    Network network,
+    Topology topology,
+    BlockLog log,
+    BlockVerifier verifier,
+    Incarnations incarnations,
+    HistoryFeed feed) {
+  List<NodeId> listPeers(int zone) {
+    return topology.getWatchtowers(zone).stream()
+        .filter(node -> !node.equals(network.getLocalNode()))
+        .toList();
+  }
+}

@@ -1,0 +1,161 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
+import io.nereid.watchtower.acceptor.PeerTopics.Heartbeat;
+import io.nereid.watchtower.block.DecodedBlock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Routes messages, ticks and ledger heads to the acceptor's zones. Owned by the acceptor's loop.
+ */
+final class AcceptorZones {
+  private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+
+  private record AssignedZone(
+      ZoneStore store, LeaderEndpoint leaders, ZoneRepair repair, LastBlockExchange lastBlocks) {}
+
+  private final AcceptorContext context;
+  private final Network network;
+  private final Map<Integer, AssignedZone> zones = new TreeMap<>();
+  private final Map<NodeId, List<StandingTracker>> sharedZones = new LinkedHashMap<>();
+
+  AcceptorZones(AcceptorContext context) {
+    this.context = context;
+    this.network = context.network();
+    BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
+    for (int zone : context.topology().listAssignedZones(network.getLocalNode())) {
+      ZoneStore store = new ZoneStore(context, zone, inboxBudget);
+      ZoneRepair repair = new ZoneRepair(context, store);
+      zones.put(
+          zone,
+          new AssignedZone(
+              store,
+              new LeaderEndpoint(context, store, repair),
+              repair,
+              new LastBlockExchange(context, store)));
+      for (NodeId peer : context.listPeers(zone)) {
+        sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store.getTracker());
+      }
+    }
+  }
+
+  void start() {
+    network.subscribeBytes(ReleaseTopics.BLOCKS.id(), this::receiveBlock);
+    network.subscribe(
+        ReleaseTopics.NOTICES,
+        (sender, notice) ->
+            findOwnZone(sender).ifPresent(zone -> zone.leaders.receiveNotice(sender, notice)));
+    network.subscribe(PeerTopics.HEARTBEATS, this::receiveHeartbeat);
+    network.subscribe(
+        PeerTopics.REPAIR_REQUESTS,
+        (sender, request) ->
+            findSharedZone(sender, request.zone())
+                .ifPresent(zone -> zone.repair.serveRequest(sender, request)));
+    network.subscribe(
+        PeerTopics.REPAIR_RESPONSES,
+        (sender, response) ->
+            findSharedZone(sender, response.request().zone())
+                .ifPresent(zone -> zone.repair.receiveResponse(response)));
+    context.loop().scheduleRepeating(TICK_PERIOD, this::tick);
+    tick();
+  }
+
+  ZoneStore getStore(int zone) {
+    return Objects.requireNonNull(zones.get(zone)).store;
+  }
+
+  ZoneState createState(int zone) {
+    AssignedZone assigned = Objects.requireNonNull(zones.get(zone));
+    ZoneStore store = assigned.store;
+    StandingTracker tracker = store.getTracker();
+    return new ZoneState(
+        zone,
+        tracker.getFence(),
+        tracker.getLease(),
+        tracker.getStanding(),
+        store.getChain().getSyncedId(),
+        store.isHistoryReplicated(),
+        tracker.createRecoveryState(),
+        tracker.describeContradiction(),
+        assigned.repair.describeLostBlocks(),
+        store.getRejectedCount(),
+        assigned.repair.getRepairedCount());
+  }
+
+  void applyLedgerHead(LedgerHead head, KeyRegistry registry, Lease lease) {
+    zones.forEach(
+        (zone, assigned) -> {
+          assigned.store.getTracker().setLease(lease);
+          if (head.hasZone(zone)) {
+            assigned.store.applyFence(
+                new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone)));
+          }
+          context.feed().markChanged(zone);
+        });
+  }
+
+  private Optional<AssignedZone> findOwnZone(NodeId sender) {
+    return Optional.ofNullable(sender.role() == NodeId.Role.ZONE ? zones.get(sender.zone()) : null);
+  }
+
+  private Optional<AssignedZone> findSharedZone(NodeId sender, int zone) {
+    return Optional.ofNullable(zones.get(zone)).filter(assigned -> assigned.repair.isPeer(sender));
+  }
+
+  private void receiveBlock(NodeId sender, byte[] payload) {
+    findOwnZone(sender)
+        .ifPresent(
+            zone -> {
+              SignedHeader signed = DecodedBlock.findZoneHeader(payload, sender.zone());
+              if (signed != null) {
+                zone.leaders.receiveBlock(sender, signed, payload);
+              }
+            });
+  }
+
+  private void receiveHeartbeat(NodeId sender, Heartbeat heartbeat) {
+    if (!sharedZones.containsKey(sender)
+        || !context.incarnations().acceptHeartbeat(sender, heartbeat)) {
+      return;
+    }
+    for (ChainReport report : heartbeat.chains()) {
+      findSharedZone(sender, report.zone())
+          .filter(zone -> zone.store.getTracker().getSlotIncarnation(sender) != 0)
+          .ifPresent(
+              zone -> {
+                zone.store.receiveReport(sender, report);
+                zone.repair.receiveReport(sender, report);
+              });
+    }
+  }
+
+  private void tick() {
+    context.log().tick();
+    zones.forEach(
+        (zone, assigned) -> {
+          assigned.store.appendBlocks();
+          assigned.repair.tick();
+          assigned.lastBlocks.tick();
+          context.feed().markChanged(zone); // Parts of its state follow from timeouts.
+        });
+    sharedZones.forEach(
+        (peer, trackers) -> {
+          List<ChainReport> reports = trackers.stream().map(StandingTracker::createReport).toList();
+          network.send(
+              peer, PeerTopics.HEARTBEATS, context.incarnations().createHeartbeat(peer, reports));
+        });
+  }
+}

@@ -1,0 +1,155 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.net.Network;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.block.BlockVerifier;
+import io.nereid.watchtower.block.LogNote;
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * History's handle on the acceptor. Its methods are called on history's loop, and take effect on
+ * the acceptor's loop in the same order. A callback runs on history's loop, once {@link
+ * History#applyUpdate} has received everything that the acceptor did before it answered. Callers
+ * bound their open calls.
+ */
+public final class BlockAcceptor {
+  private final EventLoop loop;
+  private final HistoryFeed feed;
+  private final BlockLog log;
+  private final AcceptorZones zones;
+
+  /**
+   * Takes over the writes of {@code recordLog}, which was opened on the loop of {@code
+   * environment}, and {@code chains}, which include those of the assigned zones.
+   */
+  public BlockAcceptor(
+      AcceptorEnvironment environment,
+      EventLoop historyLoop,
+      History history,
+      Topology topology,
+      RecordLog recordLog,
+      Collection<ZoneChain> chains,
+      int keyGeneration) {
+    this.loop = environment.loop();
+    this.feed = new HistoryFeed(loop, historyLoop, history, this::createState);
+    this.log = new BlockLog(recordLog, chains, feed);
+    Network network = environment.network();
+    this.zones =
+        new AcceptorZones(
+            new AcceptorContext(
+                loop,
+                network,
+                topology,
+                log,
+                new BlockVerifier(loop, topology.getZoneCount()),
+                new Incarnations(loop.getRandom(), network.getLocalNode(), keyGeneration),
+                feed));
+  }
+
+  /** Returns the state after the replay. Must precede every other call. */
+  public ZoneState getInitialState(int zone) {
+    return createState(zone);
+  }
+
+  public void start() {
+    loop.execute(zones::start);
+  }
+
+  /**
+   * Applies {@code head}, whose keys are {@code registry}, and which is fresh during {@code lease}.
+   */
+  public void applyLedgerHead(LedgerHead head, KeyRegistry registry, Lease lease) {
+    loop.execute(() -> zones.applyLedgerHead(head, registry, lease));
+  }
+
+  /**
+   * Appends {@code note}, and returns the size of its record. It is durable after the next flush.
+   */
+  public int appendNote(LogNote note) {
+    byte[] record = note.encode();
+    loop.execute(() -> log.appendNote(note, record));
+    return record.length;
+  }
+
+  /** Runs {@code callback} once every earlier note and every released block is durable. */
+  public void flushLog(Runnable callback) {
+    loop.execute(() -> log.flush(() -> feed.post(_ -> callback.run())));
+  }
+
+  /** Causes one {@link LogEvent.CheckpointTaken}. */
+  public void requestCheckpoint() {
+    loop.execute(log::takeCheckpoint);
+  }
+
+  /** While {@code isFull}, no block is appended. */
+  public void setIndexFull(boolean isFull) {
+    loop.execute(() -> log.setIndexFull(isFull));
+  }
+
+  /**
+   * Appends again the unreleased blocks of each chain that has one below {@code position}, so that
+   * a dead zone does not hold the log's start back.
+   */
+  public void moveUnreleasedBlocks(long position) {
+    loop.execute(() -> log.moveUnreleasedBlocks(position));
+  }
+
+  /** Deletes the log's segments that end at or before {@code position}. */
+  public void deleteLogBefore(long position) {
+    loop.execute(() -> log.deleteBefore(position));
+  }
+
+  /**
+   * Passes on the header of the newest released block or a later one; null for any other height.
+   */
+  public void findHeader(int zone, long height, Consumer<@Nullable SignedHeader> callback) {
+    queryZone(zone, store -> store.getChain().findHeader(height), callback);
+  }
+
+  /**
+   * Passes on the last block, if the chain holds every block that this watchtower has acknowledged
+   * and is valid under the cut of {@code generation}; otherwise null.
+   */
+  public void findWitnessHead(int zone, int generation, Consumer<@Nullable BlockId> callback) {
+    queryZone(
+        zone,
+        store -> store.getTracker().isWitness(generation) ? store.getChain().getLastId() : null,
+        callback);
+  }
+
+  /** Passes on the last block, if it may show a peer that its reads are current; otherwise null. */
+  public void findReadWitnessHead(int zone, Consumer<@Nullable BlockId> callback) {
+    queryZone(
+        zone,
+        store -> store.getTracker().isReadWitness() ? store.getChain().getLastId() : null,
+        callback);
+  }
+
+  /** Takes the answer of a read witness to a query that was sent while this one was a witness. */
+  public void receiveWitnessHeight(int zone, NodeId peer, long height) {
+    loop.execute(() -> zones.getStore(zone).getTracker().receiveWitnessHeight(peer, height));
+  }
+
+  private <T> void queryZone(
+      int zone, Function<ZoneStore, @Nullable T> query, Consumer<@Nullable T> callback) {
+    loop.execute(
+        () -> {
+          T result = query.apply(zones.getStore(zone));
+          feed.post(_ -> callback.accept(result));
+        });
+  }
+
+  private ZoneState createState(int zone) {
+    return zones.createState(zone);
+  }
+}

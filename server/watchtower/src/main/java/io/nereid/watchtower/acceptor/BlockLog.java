@@ -1,0 +1,142 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.protocol.block.Books;
+import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
+import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.block.LogNote;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The write side of the log that holds the blocks of all zones, so that they share each sync. Owned
+ * by the acceptor's loop.
+ *
+ * <p>The log is never truncated: a block supersedes the unreleased ones from its height on, unless
+ * it is a copy of one.
+ */
+public final class BlockLog {
+  /** The books are stored at multiples of this height. */
+  public static final int BOOKS_INTERVAL = 64;
+
+  public static final long MAX_UNSYNCED_BYTES = 64 << 20;
+
+  private final RecordLog log;
+  private final Map<Integer, ZoneChain> chains = new TreeMap<>();
+  private final HistoryFeed feed;
+
+  /** The zones whose released height is not in the log yet. */
+  private final Set<Integer> changedZones = new TreeSet<>();
+
+  private boolean isIndexFull;
+
+  BlockLog(RecordLog log, Collection<ZoneChain> replayedChains, HistoryFeed feed) {
+    this.log = log;
+    this.feed = feed;
+    for (ZoneChain chain : replayedChains) {
+      chains.put(chain.getZone(), chain);
+      finishInterruptedMove(chain);
+    }
+  }
+
+  ZoneChain getChain(int zone) {
+    return Objects.requireNonNull(chains.get(zone));
+  }
+
+  /** Returns false while the disk or history is too far behind to take another block. */
+  boolean hasCapacity() {
+    return log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES && !isIndexFull && feed.hasCapacity();
+  }
+
+  void setIndexFull(boolean isFull) {
+    isIndexFull = isFull;
+  }
+
+  /**
+   * Appends {@code block}, which extends {@code chain}. It is durable after the next flush.
+   *
+   * @throws VerificationException if its books are wrong
+   */
+  void appendBlock(ZoneChain chain, DecodedBlock block) {
+    Books books = chain.computeBooks(block.proven().getBlock());
+    chain.append(new StoredBlock(block, books, appendRecords(block)));
+  }
+
+  private long appendRecords(DecodedBlock block) {
+    long position = log.append(block.payload().array());
+    log.append(block.outlineNote().array());
+    return position;
+  }
+
+  /** Appends {@code record}, which encodes {@code note}. It is durable after the next flush. */
+  void appendNote(LogNote note, byte[] record) {
+    feed.addEvent(new LogEvent.NoteAppended(note, log.append(record)));
+  }
+
+  void flush(Runnable callback) {
+    log.flush(callback);
+  }
+
+  /** Releases the oldest unreleased block of {@code chain}. */
+  void releaseNext(ZoneChain chain) {
+    StoredBlock stored = chain.releaseNext();
+    feed.addEvent(new LogEvent.BlockReleased(stored));
+    changedZones.add(chain.getZone());
+    if (chain.getReleasedHeight() % BOOKS_INTERVAL == 0) {
+      log.append(
+          new LogNote.BooksAt(chain.getZone(), chain.getReleasedHeight(), stored.books()).encode());
+    }
+  }
+
+  /** Logs the released heights, which need no sync of their own: peers would repeat them. */
+  void tick() {
+    if (changedZones.isEmpty() && !log.isDurable()) {
+      log.flush(() -> {});
+    }
+    logReleasedHeights();
+  }
+
+  private void logReleasedHeights() {
+    for (int zone : changedZones) {
+      log.append(new LogNote.Released(zone, getChain(zone).getReleasedId()).encode());
+    }
+    changedZones.clear();
+  }
+
+  void takeCheckpoint() {
+    logReleasedHeights(); // A rebuild of the index reads the log alone.
+    feed.addEvent(
+        new LogEvent.CheckpointTaken(LogCheckpoint.of(log.getEndPosition(), chains.values())));
+  }
+
+  void deleteBefore(long position) {
+    log.deleteBefore(position);
+  }
+
+  void moveUnreleasedBlocks(long position) {
+    for (ZoneChain chain : chains.values()) {
+      if (chain.listUnreleased(0).stream().anyMatch(stored -> stored.position() < position)) {
+        moveBlocks(chain);
+      }
+    }
+  }
+
+  /** A chain's positions must ascend with its heights. */
+  private void finishInterruptedMove(ZoneChain chain) {
+    List<Long> positions = chain.listUnreleasedPositions();
+    if (!positions.equals(positions.stream().sorted().toList())) {
+      moveBlocks(chain);
+    }
+  }
+
+  private void moveBlocks(ZoneChain chain) {
+    for (StoredBlock stored : List.copyOf(chain.listUnreleased(0))) {
+      chain.moveUnreleased(stored.block().id().height(), appendRecords(stored.block()));
+    }
+  }
+}

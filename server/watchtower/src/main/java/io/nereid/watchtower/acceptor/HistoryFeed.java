@@ -1,0 +1,128 @@
+package io.nereid.watchtower.acceptor;
+
+import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.ScopedLoop;
+import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The acceptor's only path to history. It has one update in flight, and collects the next
+ * meanwhile. A task runs on history's loop after everything that preceded it has been applied.
+ * Owned by the acceptor's loop.
+ */
+final class HistoryFeed {
+  /** About 0.8 s of the peak load. Decoded, these blocks take five times as much heap. */
+  static final long MAX_LAG_BYTES = 32 << 20;
+
+  /** Beyond this, the reads that other nodes' messages cause are dropped. Senders repeat them. */
+  private static final int MAX_QUEUED_TASKS = 4_096;
+
+  private final EventLoop loop;
+  private final EventLoop historyLoop;
+  private final History history;
+  private final IntFunction<ZoneState> stateOfZone;
+  private final BitSet changedZones = new BitSet();
+  private List<LogEvent> events = new ArrayList<>();
+  private List<Consumer<History>> tasks = new ArrayList<>();
+  private long queuedBytes;
+  private long inFlightBytes;
+  private boolean isSending;
+
+  HistoryFeed(
+      EventLoop loop, EventLoop historyLoop, History history, IntFunction<ZoneState> stateOfZone) {
+    this.loop = loop;
+    this.historyLoop = historyLoop;
+    this.history = history;
+    this.stateOfZone = stateOfZone;
+  }
+
+  /** Returns false while history is too far behind for another block to be appended. */
+  boolean hasCapacity() {
+    return queuedBytes + inFlightBytes < MAX_LAG_BYTES;
+  }
+
+  void addEvent(LogEvent event) {
+    events.add(event);
+    if (event instanceof LogEvent.BlockReleased(StoredBlock stored)) {
+      queuedBytes += stored.block().payload().size();
+      changedZones.set(stored.block().proven().getHeader().zone());
+    }
+    scheduleUpdate();
+  }
+
+  void markChanged(int zone) {
+    changedZones.set(zone);
+    scheduleUpdate();
+  }
+
+  /** Runs {@code task} on history's loop. The caller bounds the number of its tasks. */
+  void post(Consumer<History> task) {
+    tasks.add(task);
+    scheduleUpdate();
+  }
+
+  /** Returns false while the tasks that other nodes cause must be dropped. */
+  boolean hasTaskCapacity() {
+    return tasks.size() < MAX_QUEUED_TASKS;
+  }
+
+  /**
+   * Starts {@code operation} on history's loop, and passes its result to {@code callback} on this
+   * one.
+   */
+  <T extends @Nullable Object> void request(
+      BiConsumer<History, Consumer<T>> operation, Consumer<T> callback) {
+    post(target -> operation.accept(target, result -> loop.execute(() -> callback.accept(result))));
+  }
+
+  /** Like {@link #request}, for a call of the ledger, which retries until it is cancelled. */
+  <T> Cancellable callLedger(
+      BiFunction<LedgerClient, Consumer<T>, Cancellable> operation, Consumer<T> callback) {
+    ScopedLoop scope = new ScopedLoop(loop);
+    List<Cancellable> calls = new ArrayList<>(1); // Owned by history's loop.
+    this.<T>request(
+        (target, reply) -> calls.add(operation.apply(target.getLedger(), reply)),
+        scope.bind(callback));
+    return () -> {
+      scope.cancel();
+      post(_ -> calls.forEach(Cancellable::cancel));
+    };
+  }
+
+  private void scheduleUpdate() {
+    if (!isSending) {
+      isSending = true;
+      loop.execute(this::sendUpdate);
+    }
+  }
+
+  private void sendUpdate() {
+    inFlightBytes = queuedBytes;
+    queuedBytes = 0;
+    if (events.isEmpty() && tasks.isEmpty() && changedZones.isEmpty()) {
+      isSending = false;
+      return;
+    }
+    List<ZoneState> states = changedZones.stream().mapToObj(stateOfZone).toList();
+    List<LogEvent> sentEvents = events;
+    List<Consumer<History>> sentTasks = tasks;
+    changedZones.clear();
+    events = new ArrayList<>();
+    tasks = new ArrayList<>();
+    historyLoop.execute(
+        () -> {
+          history.applyUpdate(sentEvents, states);
+          sentTasks.forEach(task -> task.accept(history));
+          loop.execute(this::sendUpdate);
+        });
+  }
+}
