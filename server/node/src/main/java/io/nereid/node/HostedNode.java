@@ -3,6 +3,7 @@ package io.nereid.node;
 import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.peer.api.TopologyRoute;
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
@@ -18,6 +19,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyNetwork;
 import io.nereid.runtime.tls.TlsCredentials;
+import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -77,12 +79,12 @@ final class HostedNode {
 
     int defaultWorkerCount =
         Math.min(MAX_DEFAULT_WORKERS, Runtime.getRuntime().availableProcessors());
+    int workerCount = Objects.requireNonNullElse(settings.workerCount(), defaultWorkerCount);
     loop =
         NettyEventLoop.start(
-            nodeCount == 1 ? "node" : "node" + index,
-            Objects.requireNonNullElse(settings.workerCount(), defaultWorkerCount),
-            NodeProcess::halt);
+            nodeCount == 1 ? "node" : "node" + index, workerCount, NodeProcess::halt);
     network = new NettyNetwork(loop, credentials, description.topology(), health.networkId);
+    AcceptorEnvironment acceptor = openReleaseLane(workerCount);
     reloadPeers();
     Router router = new Router();
     PrometheusMetrics metrics = new PrometheusMetrics();
@@ -109,7 +111,7 @@ final class HostedNode {
             ? new GatewayListeners(
                 loop, environment, description, config, credentials, NodeProcess::halt)
             : HttpListeners.ofNode(loop, environment, self, credentials, nodeCount);
-    server = loop.call(() -> Servers.start(environment, description, config, latency));
+    server = loop.call(() -> Servers.start(environment, acceptor, description, config, latency));
     loop.runAndWait(
         () ->
             ProcessHealth.start(
@@ -126,6 +128,26 @@ final class HostedNode {
 
     LOG.info(
         "Serving {} and peer port {} of network {}", self.url(), self.peerPort(), health.networkId);
+  }
+
+  /**
+   * Gives the release of blocks its own connections, and on a watchtower its own threads.
+   *
+   * @return null unless this node is a watchtower
+   */
+  private @Nullable AcceptorEnvironment openReleaseLane(int workerCount) {
+    NodeId.Role role = network.getLocalNode().role();
+    if (role == NodeId.Role.ZONE) {
+      network.openSharedLane(ReleaseTopics.LEADER_TOPIC_IDS);
+    }
+    if (role != NodeId.Role.WATCHTOWER) {
+      return null;
+    }
+    NettyEventLoop acceptorLoop = NettyEventLoop.start("acceptor", workerCount, NodeProcess::halt);
+    // History's pools inherit this priority, so on a saturated machine they all yield to the
+    // acceptor.
+    loop.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
+    return new AcceptorEnvironment(acceptorLoop, network.openLane(acceptorLoop));
   }
 
   void schedule(Duration delay, Runnable task) {

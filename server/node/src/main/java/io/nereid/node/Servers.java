@@ -13,6 +13,7 @@ import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.zone.GroupNode;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the server of a node's role. */
 final class Servers {
@@ -24,9 +25,13 @@ final class Servers {
 
   private Servers() {}
 
-  /** Runs on the event loop. */
+  /** Runs on the event loop. Only a watchtower has an {@code acceptor}. */
   static Server start(
-      Environment environment, ClientConfig network, NodeDirectory config, ServerLatency latency) {
+      Environment environment,
+      @Nullable AcceptorEnvironment acceptor,
+      ClientConfig network,
+      NodeDirectory config,
+      ServerLatency latency) {
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
     NodeDirectory.Settings settings = config.readSettings();
@@ -46,7 +51,7 @@ final class Servers {
       case WATCHTOWER -> {
         WatchtowerNode.start(
             environment,
-            new AcceptorEnvironment(environment.loop(), environment.network()),
+            Objects.requireNonNull(acceptor),
             genesis,
             topology,
             config.readStoreOptions(),

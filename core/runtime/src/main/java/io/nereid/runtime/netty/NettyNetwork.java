@@ -6,6 +6,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.MultiplexedNetwork;
+import io.nereid.runtime.net.MultiplexedNetwork.Route;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.VersionRange;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,13 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private Map<NodeId, Topology.Node> addresses;
   private Map<NodeId, NodeId> groupReplicas;
   private Set<BigInteger> revokedSerials = Set.of();
+
+  /** The network whose receivers get this one's messages. */
+  private NettyNetwork receivers = this;
+
+  private boolean isLane;
+  private @Nullable NettyNetwork lane;
+  private Set<Integer> laneTopicIds = Set.of();
   private long sentMessages;
   private long sentBytes;
   private long droppedMessages;
@@ -74,9 +83,47 @@ public final class NettyNetwork extends MultiplexedNetwork {
     loop.execute(() -> loop.scheduleRepeating(TICK_PERIOD, this::onTick));
   }
 
+  private NettyNetwork(NettyEventLoop loop, NettyNetwork main) {
+    super(main.getLocalNode());
+    this.loop = loop;
+    this.greeting = main.greeting;
+    this.maxInboundHandshakes = main.maxInboundHandshakes;
+    this.serverContext = main.serverContext;
+    this.clientContext = main.clientContext;
+    this.addresses = main.addresses;
+    this.groupReplicas = main.groupReplicas;
+    this.revokedSerials = main.revokedSerials;
+    this.isLane = true;
+    loop.execute(() -> loop.scheduleRepeating(TICK_PERIOD, this::onTick));
+  }
+
+  /**
+   * Returns this node's lane: a second network with its own receivers, whose connections to the
+   * lanes of other nodes use the same port. No message of this network delays one of the lane. Call
+   * it at most once, before any other use.
+   */
+  public NettyNetwork openLane(NettyEventLoop laneLoop) {
+    lane = new NettyNetwork(laneLoop, this);
+    return lane;
+  }
+
+  /**
+   * Like {@link #openLane}, for a lane that sends {@code topicIds} and shares this loop and its
+   * receivers.
+   */
+  public void openSharedLane(Set<Integer> topicIds) {
+    openLane(loop).receivers = this;
+    laneTopicIds = topicIds;
+  }
+
   /** Accepts connections until the loop closes. Must be called from outside the event loop. */
   public InetSocketAddress listen(InetSocketAddress address) {
-    return (InetSocketAddress) Sockets.listen(loop, address, this::accept).localAddress();
+    Consumer<Channel> onAccept =
+        lane == null
+            ? this::accept
+            : new LaneSelector(loop, this::accept, lane.loop, lane::accept, maxInboundHandshakes)
+                ::accept;
+    return (InetSocketAddress) Sockets.listen(loop, address, onAccept).localAddress();
   }
 
   /** Applies new addresses and revocations, and closes the connections of revoked certificates. */
@@ -87,19 +134,33 @@ public final class NettyNetwork extends MultiplexedNetwork {
     for (Peer peer : peers.values()) {
       peer.closeConnectionsIf(connection -> connection.hasSerialIn(revokedSerials));
     }
+    if (lane instanceof NettyNetwork second) {
+      second.loop.execute(() -> second.reconfigure(topology, revokedSerials));
+    }
+  }
+
+  /** A counter of a lane on another loop may be slightly old. */
+  private long sumWithLane(ToLongFunction<NettyNetwork> counter) {
+    return counter.applyAsLong(this) + (lane == null ? 0 : counter.applyAsLong(lane));
   }
 
   public void registerMetrics(Metrics metrics) {
     metrics.registerCounter(
-        "nereid_network_sent_messages_total", "Messages sent to other nodes.", () -> sentMessages);
+        "nereid_network_sent_messages_total",
+        "Messages sent to other nodes.",
+        () -> sumWithLane(it -> it.sentMessages));
     metrics.registerCounter(
-        "nereid_network_sent_bytes_total", "Payload bytes sent to other nodes.", () -> sentBytes);
+        "nereid_network_sent_bytes_total",
+        "Payload bytes sent to other nodes.",
+        () -> sumWithLane(it -> it.sentBytes));
     metrics.registerCounter(
         "nereid_network_dropped_messages_total",
         "Messages dropped because a peer was unreachable or its queue was full.",
-        () -> droppedMessages);
+        () -> sumWithLane(it -> it.droppedMessages));
     metrics.registerCounter(
-        "nereid_network_handshakes_total", "Completed peer handshakes.", () -> handshakeCount);
+        "nereid_network_handshakes_total",
+        "Completed peer handshakes.",
+        () -> sumWithLane(it -> it.handshakeCount));
     metrics.registerGauge(
         "nereid_network_connected_peers",
         "Peers with a responsive connection.",
@@ -117,7 +178,9 @@ public final class NettyNetwork extends MultiplexedNetwork {
   @Override
   protected void transmit(Route route, byte[] payload) {
     NodeId peer = getGroupReplica(route.destination());
-    if (peer.equals(getLocalNode())) {
+    if (lane != null && laneTopicIds.contains(route.topicId())) {
+      lane.transmit(route, payload);
+    } else if (peer.equals(getLocalNode())) {
       loop.execute(() -> deliver(route, payload));
     } else {
       getPeer(peer).send(FrameHeader.of(route), payload);
@@ -149,7 +212,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   void receiveFrame(NodeId peer, FrameHeader header, byte[] payload) {
     Route route = header.toRoute(peer, getLocalNode());
     if (getGroupReplica(route.source()).equals(peer)) {
-      deliver(route, payload);
+      receivers.deliver(route, payload);
     } else {
       LOG.warn("Dropped a message from {} that names {} as its source", peer, route.source());
     }
@@ -177,6 +240,9 @@ public final class NettyNetwork extends MultiplexedNetwork {
   }
 
   PeerConnection createOutboundConnection(Channel channel, Peer peer) {
+    if (isLane) {
+      LaneSelector.writeMarker(channel);
+    }
     return new PeerConnection(loop, channel, clientContext.newHandler(channel.alloc()), peer);
   }
 

@@ -4,6 +4,7 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.runtime.net.Topic;
 import java.util.List;
+import java.util.Set;
 
 /** The messages with which a zone's leader stores its blocks on watchtowers. */
 public final class ReleaseTopics {
@@ -12,6 +13,9 @@ public final class ReleaseTopics {
 
   public static final Topic<Notice> NOTICES = Topic.of(31, Notice.class);
   public static final Topic<Acknowledgement> ACKNOWLEDGEMENTS = Topic.of(32, Acknowledgement.class);
+
+  /** What a leader sends on the connection to a watchtower's acceptor. */
+  public static final Set<Integer> LEADER_TOPIC_IDS = Set.of(BLOCKS.id(), NOTICES.id());
 
   /** A message from a leader, about the sender's own zone. */
   public sealed interface Notice {}
