@@ -29,10 +29,7 @@ public final class JvmOptions {
 
   private static final int MIN_YOUNG_MIB = 96;
 
-  /**
-   * Fills in about 2 s at the peak load of a zone server or a watchtower
-   * (journal/collector-pauses.md).
-   */
+  /** Fills in about 2 s at the peak load of a zone server (journal/collector-pauses.md). */
   private static final int MAX_YOUNG_MIB = 384;
 
   private static final List<String> COMMON_OPTIONS =
@@ -111,19 +108,11 @@ public final class JvmOptions {
     return switch (role) {
       // One zone's process stays below 512 MiB (journal/overload.md).
       case ZONE -> listZoneHeapOptions(zoneCount);
-      // Holds the full block cache, and each zone's tables.
-      case WATCHTOWER -> listStableHeapOptions(8 * zoneCount, 416 + 16 * zoneCount, 4_096);
+      // Holds the caches and each zone's tables. Every payment would wait for G1's pauses
+      // (journal/acceptor.md).
+      case WATCHTOWER -> listPauselessHeapOptions(768 + 24 * zoneCount);
       // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
-      case GATEWAY ->
-          List.of(
-              "-XX:-UseG1GC",
-              "-XX:+UseZGC",
-              "-Xms256m",
-              "-XX:SoftMaxHeapSize=1g",
-              "-Xmx4g",
-              // Most kernels give ZGC's heap no huge pages, and it would warn at each start.
-              "-Xlog:pagesize=off",
-              "-Xlog:pagesize=off:stderr");
+      case GATEWAY -> listPauselessHeapOptions(1_024);
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(
@@ -135,6 +124,21 @@ public final class JvmOptions {
               "-XX:MinHeapFreeRatio=20",
               "-XX:MaxHeapFreeRatio=40");
     };
+  }
+
+  /**
+   * Returns the options of ZGC, which exceeds {@code softMaxMib} only to avoid an allocation stall.
+   */
+  private static List<String> listPauselessHeapOptions(int softMaxMib) {
+    return List.of(
+        "-XX:-UseG1GC",
+        "-XX:+UseZGC",
+        "-Xms256m",
+        "-XX:SoftMaxHeapSize=" + softMaxMib + "m",
+        "-Xmx" + Math.max(4_096, 2 * softMaxMib) + "m",
+        // Most kernels give ZGC's heap no huge pages, and it would warn at each start.
+        "-Xlog:pagesize=off",
+        "-Xlog:pagesize=off:stderr");
   }
 
   private static List<String> listZoneHeapOptions(int zoneCount) {

@@ -1,9 +1,9 @@
 package io.nereid.runtime.netty;
 
 import io.nereid.runtime.Cancellable;
-import io.netty.channel.Channel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.time.Duration;
