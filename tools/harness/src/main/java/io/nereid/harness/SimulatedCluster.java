@@ -214,7 +214,10 @@ public final class SimulatedCluster {
               case WATCHTOWER ->
                   WatchtowerNode.start(
                       env,
-                      new AcceptorEnvironment(env.loop(), env.network()),
+                      new AcceptorEnvironment(
+                          env.loop(),
+                          env.network(),
+                          simulation.getHost(node.name()).createDelayedExecutor()),
                       genesis,
                       installed,
                       storeOptions,

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class Host {
   private final List<UncheckedIOException> ioFailures = new ArrayList<>();
   private @Nullable SimulatedProcess process;
   private long clockSkewMillis;
+  private Duration executorDelay = Duration.ZERO;
 
   Host(
       Simulation simulation,
@@ -66,6 +68,19 @@ public final class Host {
 
   public EventLoop getLoop() {
     return getProcess();
+  }
+
+  /**
+   * Returns an executor of the current process that stands for the queue of a busy second thread.
+   */
+  public Executor createDelayedExecutor() {
+    EventLoop loop = getLoop();
+    return task -> loop.schedule(executorDelay, task);
+  }
+
+  /** Sets the delay of the next tasks of {@link #createDelayedExecutor}. */
+  public void setExecutorDelay(Duration delay) {
+    executorDelay = delay;
   }
 
   public HttpClient getHttpClient() {

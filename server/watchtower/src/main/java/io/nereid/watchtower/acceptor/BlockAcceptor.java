@@ -34,14 +34,13 @@ public final class BlockAcceptor {
    */
   public BlockAcceptor(
       AcceptorEnvironment environment,
-      EventLoop historyLoop,
       History history,
       Topology topology,
       RecordLog recordLog,
       Collection<ZoneChain> chains,
       int keyGeneration) {
     this.loop = environment.loop();
-    this.feed = new HistoryFeed(loop, historyLoop, history, this::createState);
+    this.feed = new HistoryFeed(loop, environment.historyExecutor(), history, this::createState);
     this.log = new BlockLog(recordLog, chains, feed);
     Network network = environment.network();
     this.zones =

@@ -8,6 +8,7 @@ import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ final class HistoryFeed {
   private static final int MAX_QUEUED_TASKS = 4_096;
 
   private final EventLoop loop;
-  private final EventLoop historyLoop;
+  private final Executor historyLoop;
   private final History history;
   private final IntFunction<ZoneState> stateOfZone;
   private final BitSet changedZones = new BitSet();
@@ -38,7 +39,7 @@ final class HistoryFeed {
   private boolean isSending;
 
   HistoryFeed(
-      EventLoop loop, EventLoop historyLoop, History history, IntFunction<ZoneState> stateOfZone) {
+      EventLoop loop, Executor historyLoop, History history, IntFunction<ZoneState> stateOfZone) {
     this.loop = loop;
     this.historyLoop = historyLoop;
     this.history = history;

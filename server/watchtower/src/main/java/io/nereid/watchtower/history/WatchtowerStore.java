@@ -88,8 +88,7 @@ public final class WatchtowerStore implements History {
             assignedZones,
             options,
             (log, chains) ->
-                new BlockAcceptor(
-                    acceptorEnvironment, loop, this, topology, log, chains, keyGeneration));
+                new BlockAcceptor(acceptorEnvironment, this, topology, log, chains, keyGeneration));
     this.context =
         new StoreContext(
             environment,

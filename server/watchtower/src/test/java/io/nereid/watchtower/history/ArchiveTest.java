@@ -281,8 +281,7 @@ class ArchiveTest {
         (log, replayed) -> {
           chains.addAll(replayed);
           return new BlockAcceptor(
-              new AcceptorEnvironment(loop, node.network()),
-              loop,
+              new AcceptorEnvironment(loop, node.network(), loop),
               fixture.getStore(0),
               Topologies.create(2, 3),
               log,

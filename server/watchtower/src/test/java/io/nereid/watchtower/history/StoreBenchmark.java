@@ -152,7 +152,8 @@ final class StoreBenchmark {
           environment ->
               WatchtowerNode.start(
                   environment,
-                  new AcceptorEnvironment(environment.loop(), environment.network()),
+                  new AcceptorEnvironment(
+                      environment.loop(), environment.network(), environment.loop()),
                   genesis,
                   topology,
                   StoreOptions.DEFAULT,

@@ -194,7 +194,10 @@ final class StoreFixture {
                     diskWrapper.apply(environment.disk()),
                     environment.router(),
                     environment.metrics()),
-                new AcceptorEnvironment(environment.loop(), environment.network()),
+                new AcceptorEnvironment(
+                    environment.loop(),
+                    environment.network(),
+                    simulation.getHost(node).createDelayedExecutor()),
                 genesis,
                 topologies.getOrDefault(node, topology),
                 ledger,

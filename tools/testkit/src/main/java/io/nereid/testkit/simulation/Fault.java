@@ -11,6 +11,7 @@ public enum Fault {
   POWER_LOSS_IN_WRITE,
   /** A zone's replicas, its watchtowers, or all servers lose power at one instant. */
   GROUP_POWER_LOSS,
+  /** A process stops running, or only the history of a watchtower falls behind its acceptor. */
   PAUSE,
   /** A leader is paused until it is deposed, then resumes while its followers are unreachable. */
   DEPOSED_LEADER,

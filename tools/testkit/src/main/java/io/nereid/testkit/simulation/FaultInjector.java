@@ -33,6 +33,8 @@ final class FaultInjector {
           Fault.BAD_LEDGER_SNAPSHOT,
           Fault.RESTORED_WATCHTOWERS);
 
+  private static final int MAX_HISTORY_LAG_MILLIS = 1_000;
+
   private final RunContext context;
   private final Supervisor supervisor;
   private final Partitions partitions;
@@ -88,7 +90,7 @@ final class FaultInjector {
       case GROUP_POWER_LOSS ->
           (random.nextInt(4) == 0 ? context.listServers() : drawGroup(zone))
               .forEach(member -> holdHost(fault, member, member::losePower));
-      case PAUSE -> holdHost(fault, host, host::pause);
+      case PAUSE -> pauseHost(host, zone);
       case DEPOSED_LEADER -> supervisor.findLeader(zone).ifPresent(this::deposeLeader);
       case ISOLATION -> scheduleEnd(fault, host, partitions.block(List.of(host), hosts));
       case PARTITION, ONE_WAY_PARTITION -> partitionHosts(fault, host);
@@ -124,6 +126,19 @@ final class FaultInjector {
       action.run();
       scheduleEnd(fault, host, () -> supervisor.release(host));
     }
+  }
+
+  private void pauseHost(Host host, int zone) {
+    if (random.nextInt(3) > 0) {
+      holdHost(Fault.PAUSE, host, host::pause);
+      return;
+    }
+    // Its acceptor goes on acknowledging, and its history answers from an old state.
+    Host watchtower = context.drawElement(context.cluster().listWatchtowers(zone));
+    watchtower.setExecutorDelay(Duration.ofMillis(random.nextInt(1, MAX_HISTORY_LAG_MILLIS)));
+    context.coverage().increment("watchtower.history_lags");
+    scheduleEnd(
+        Fault.PAUSE, "history of " + watchtower, () -> watchtower.setExecutorDelay(Duration.ZERO));
   }
 
   private void shutDownReplica(int zone) {
