@@ -135,6 +135,7 @@ final class HostedNode {
    *
    * @return null unless this node is a watchtower
    */
+  @SuppressWarnings("ThreadPriorityCheck") // It changes latency only, and JvmOptions enables it.
   private @Nullable AcceptorEnvironment openReleaseLane(int workerCount) {
     NodeId.Role role = network.getLocalNode().role();
     if (role == NodeId.Role.ZONE) {

@@ -134,7 +134,8 @@ public final class NettyNetwork extends MultiplexedNetwork {
     for (Peer peer : peers.values()) {
       peer.closeConnectionsIf(connection -> connection.hasSerialIn(revokedSerials));
     }
-    if (lane instanceof NettyNetwork second) {
+    NettyNetwork second = lane;
+    if (second != null) {
       second.loop.execute(() -> second.reconfigure(topology, revokedSerials));
     }
   }

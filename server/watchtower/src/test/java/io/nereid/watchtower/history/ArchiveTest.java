@@ -11,22 +11,15 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.runtime.Environment;
-import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.FileFault;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedDrive;
 import io.nereid.simulator.Simulation;
-import io.nereid.simulator.Topologies;
-import io.nereid.watchtower.acceptor.AcceptorEnvironment;
-import io.nereid.watchtower.acceptor.BlockAcceptor;
-import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
 import io.nereid.watchtower.archive.ObjectStore;
 import io.nereid.watchtower.history.StoreFixture.Leader;
-import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.log.StoreOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -250,44 +243,21 @@ class ArchiveTest {
 
   @Test
   void interruptedMoveOfUnreleasedBlocksIsFinishedAtTheStart() {
-    RecordLog log = openStore(new ArrayList<>()).getLog();
+    RecordLog log = openStore().store.getLog();
     for (int height = 1; height <= 3; height++) {
       log.append(BlockReleaser.encodeBlock(idleZone.getBlock(height)));
     }
     long endPosition = log.append(BlockReleaser.encodeBlock(idleZone.getBlock(1)));
     log.sync();
 
-    List<ZoneChain> chains = new ArrayList<>();
-    openStore(chains);
-
-    assertThat(chains.getFirst().listUnreleasedPositions())
+    assertThat(openStore().chains.getFirst().listUnreleasedPositions())
         .hasSize(3)
         .isSorted()
         .allMatch(position -> position > endPosition);
   }
 
-  /**
-   * Opens a store on the bucket's disk, without starting it, and adds its chains to {@code chains}.
-   */
-  private BlockStore openStore(List<ZoneChain> chains) {
-    Environment node = host.getEnvironment();
-    EventLoop loop = bucketHost.getLoop();
-    return new BlockStore(
-        new Environment(loop, node.network(), bucketHost.getDisk(), node.router(), node.metrics()),
-        loop,
-        fixture.genesis,
-        List.of(0, 1),
-        OPTIONS,
-        (log, replayed) -> {
-          chains.addAll(replayed);
-          return new BlockAcceptor(
-              new AcceptorEnvironment(loop, node.network(), loop),
-              fixture.getStore(0),
-              Topologies.create(2, 3),
-              log,
-              replayed,
-              1);
-        });
+  private OfflineStore openStore() {
+    return new OfflineStore(bucketHost.getLoop(), bucketHost.getDisk(), fixture.genesis, OPTIONS);
   }
 
   @Test

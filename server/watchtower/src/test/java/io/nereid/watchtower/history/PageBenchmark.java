@@ -9,10 +9,9 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.disk.LocalDisk;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.NettyEventLoop;
-import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.watchtower.history.read.HistoryReader;
@@ -56,6 +55,7 @@ final class PageBenchmark {
   private final int channelCount;
   private final List<SigningKey> keys;
   private final Genesis genesis;
+  private final OfflineStore files;
   private final BlockStore store;
   private final ReadPool reads;
 
@@ -67,13 +67,9 @@ final class PageBenchmark {
     this.keys = Stream.generate(() -> SigningKey.generate(random)).limit(zoneCount).toList();
     this.genesis = StoreFixture.createGenesis(ledgerKey, ledgerKey, keys);
     StoreOptions options = StoreOptions.DEFAULT;
-    CompletableFuture<BlockStore> opened = new CompletableFuture<>();
-    loop.runAndWait(
-        () ->
-            opened.complete(
-                new BlockStore(
-                    loop, new LocalDisk(directory), NodeId.ofWatchtower(0), genesis, options)));
-    this.store = opened.join();
+    this.files =
+        loop.call(() -> new OfflineStore(loop, new LocalDisk(directory), genesis, options));
+    this.store = files.store;
     this.reads = new ReadPool(loop, store, options.cacheBytes(), (_, _) -> {});
   }
 
@@ -97,24 +93,23 @@ final class PageBenchmark {
     BlockRecording recording = new BlockRecording(recordingFile);
     for (int round = 0; round < roundCount; round++) {
       for (int zone = 0; zone < zoneCount; zone++) {
-        DecodedBlock block = DecodedBlock.decode(recording.readPayload(), store.getKeys());
-        loop.runAndWait(() -> releaseBlock(block));
+        DecodedBlock block = DecodedBlock.decode(recording.readPayload());
+        loop.runAndWait(() -> files.releaseBlock(block));
       }
       store.getLog().sync();
     }
-    loop.runAndWait(store::tick);
+    loop.runAndWait(
+        () ->
+            files.chains.forEach(
+                chain ->
+                    store.appendNote(
+                        new LogNote.Released(chain.getZone(), chain.getReleasedId()))));
+    loop.runAndWait(() -> {}); // The notes are appended in tasks of their own.
     store.getLog().sync();
     Thread.sleep(3_000); // The index finishes its merges.
     System.out.printf(
         "log: %d bytes a payment%n",
         store.getLog().getEndPosition() / ((long) roundCount * zoneCount * paymentsPerBlock));
-  }
-
-  private void releaseBlock(DecodedBlock block) {
-    ZoneChain chain = store.getChain(block.getSignedHeader().header().zone());
-    store.appendBlock(chain, block);
-    chain.markSynced(block.id());
-    store.releaseNext(chain);
   }
 
   private void measurePages() throws IOException, InterruptedException {
@@ -166,13 +161,7 @@ final class PageBenchmark {
         new HistoryReader(
             reads.openReader(zone, view),
             new StoreContext(
-                new Environment(loop, null, null, null, null),
-                null,
-                store,
-                null,
-                reads,
-                null,
-                null));
+                new Environment(loop, null, null, null, null), null, store, reads, null));
     long head = history.findStateHead(channel);
     List<StateRecord> states = new ArrayList<>();
     // A slow page ends early.

@@ -123,7 +123,8 @@ public final class BlockStore {
     this.checkpointPosition = replay.getCheckpointPosition();
     this.zones = chains.stream().map(ZoneChain::getZone).toList();
     for (ZoneChain chain : chains) {
-      if (chain.getReleasedHead() instanceof ZoneHead head) {
+      ZoneHead head = chain.getReleasedHead();
+      if (head != null) {
         releasedHeads.put(chain.getZone(), head);
       }
     }

@@ -4,7 +4,6 @@ import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
@@ -125,8 +124,7 @@ public final class StoredArchive implements ZoneArchive {
 
   @Override
   public boolean hasRecentHeader(BlockHeader header) {
-    return recentHashes.findHash(header.height()) instanceof Hash hash
-        && hash.equals(BlockId.of(header).hash());
+    return BlockId.of(header).hash().equals(recentHashes.findHash(header.height()));
   }
 
   @Override
@@ -157,6 +155,7 @@ public final class StoredArchive implements ZoneArchive {
   /** Runs {@code readFromLog} instead of {@code callback} for a block before the released head. */
   private void findHeader(
       long height, Consumer<@Nullable SignedHeader> callback, Runnable readFromLog) {
+    ZoneHead head = getHead();
     if (height > getReleasedHeight()) {
       context
           .store()
@@ -172,7 +171,7 @@ public final class StoredArchive implements ZoneArchive {
                   callback.accept(header);
                 }
               });
-    } else if (getHead() instanceof ZoneHead head && head.getHeight() == height) {
+    } else if (head != null && head.getHeight() == height) {
       callback.accept(head.block());
     } else {
       readFromLog.run();
