@@ -84,7 +84,7 @@ final class Applier {
       }
       applyEntry(++appliedIndex);
       if (!stopped && isSampled(appliedIndex)) {
-        comparison.recordSample(appliedIndex, machine.computeDigest());
+        comparison.recordSample(appliedIndex, machine.computeFingerprint());
       }
     }
     if (!stopped && appliedIndex > startIndex) {

@@ -18,8 +18,13 @@ public interface ReplicatedLog {
     /** Applies the next command, which two replicas have synced. Commands come in log order. */
     void apply(byte[] command);
 
-    /** Returns a digest of the whole state, equal on all replicas. Called every few commands. */
+    /** Returns a digest of the whole state, equal on all replicas. Snapshots store it. */
     Hash computeDigest();
+
+    /** Returns a digest that replicas compare every few commands. It need only detect faults. */
+    default Hash computeFingerprint() {
+      return computeDigest();
+    }
 
     /** Captures the state after the last applied command. Must not block the event loop. */
     Snapshot takeSnapshot();

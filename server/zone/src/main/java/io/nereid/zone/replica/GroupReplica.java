@@ -2,6 +2,7 @@ package io.nereid.zone.replica;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -16,7 +17,9 @@ import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.BatchV1;
 import io.nereid.zone.state.ZoneBatch;
+import io.nereid.zone.state.ZoneStateMachine;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -43,6 +46,9 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   /** Non-null while the log makes this replica the leader, even if no zone can serve yet. */
   private @Nullable GroupLeader term;
+
+  /** True while a worker has the zones' deferred work, or is about to get it. */
+  private boolean isHashing;
 
   private record Proposal(Command command, Runnable onApplied) {}
 
@@ -162,8 +168,31 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
       applyCommand(proposal.command);
       proposal.onApplied.run();
     }
-    // Deferred, so that the command's messages are sent first.
-    group.env().loop().execute(() -> zones.values().forEach(Replica::prepareCheckpoint));
+    if (!isHashing) {
+      isHashing = true;
+      // In a later task, so that the command's messages are sent first.
+      group.env().loop().execute(this::startHashing);
+    }
+  }
+
+  /** Uses one worker at a time, which leaves the others to the signatures. */
+  private void startHashing() {
+    List<Runnable> tasks = new ArrayList<>();
+    for (Replica zone : zones.values()) {
+      tasks.addAll(zone.takeDeferredWork());
+    }
+    isHashing = !tasks.isEmpty();
+    if (isHashing) {
+      group
+          .env()
+          .loop()
+          .compute(
+              () -> {
+                tasks.forEach(Runnable::run);
+                return tasks;
+              },
+              _ -> startHashing());
+    }
   }
 
   private void applyCommand(Command command) {
@@ -183,14 +212,29 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     }
   }
 
+  /**
+   * Stored snapshots fix this value. Each zone's hash resets {@code out}, so it covers only the
+   * last zone, and {@link GroupSnapshot} has a digest for each.
+   */
   @Override
   public Hash computeDigest() {
     return Domain.hashUntagged(
         out -> {
           for (Replica zone : zones.values()) {
-            zone.computeDigest().writeTo(out.writeInt(zone.getGeneration()));
+            zone.computeDigest(ZoneStateMachine::computeDigest)
+                .writeTo(out.writeInt(zone.getGeneration()));
           }
         });
+  }
+
+  @Override
+  public Hash computeFingerprint() {
+    Encoder out = new Encoder();
+    for (Replica zone : zones.values()) {
+      zone.computeDigest(ZoneStateMachine::computeFingerprint)
+          .writeTo(out.writeInt(zone.getGeneration()));
+    }
+    return Domain.hashEncoded(out.toByteArray());
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.nereid.zone.state.ZoneStateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -176,10 +177,8 @@ public final class Replica {
     isContinuous = isContinuous || getLog().isCaughtUp();
   }
 
-  void prepareCheckpoint() {
-    if (machine != null) {
-      machine.prepareCheckpoint();
-    }
+  List<Runnable> takeDeferredWork() {
+    return machine == null ? List.of() : machine.takeDeferredWork();
   }
 
   void loadChunk(Command.LoadChunk chunk) {
@@ -195,8 +194,8 @@ public final class Replica {
     }
   }
 
-  Hash computeDigest() {
-    return machine == null ? new Hash(0, 0, 0, loadedChunks.size()) : machine.computeDigest();
+  Hash computeDigest(Function<ZoneStateMachine, Hash> digestOf) {
+    return machine == null ? new Hash(0, 0, 0, loadedChunks.size()) : digestOf.apply(machine);
   }
 
   GroupSnapshot.Part takeSnapshot() {
@@ -308,7 +307,9 @@ public final class Replica {
   }
 
   private boolean isContinuousAt(Hash digest) {
-    return isContinuous && getLog().isCaughtUp() && computeDigest().equals(digest);
+    return isContinuous
+        && getLog().isCaughtUp()
+        && computeDigest(ZoneStateMachine::computeDigest).equals(digest);
   }
 
   private void reportConflict(String description) {

@@ -7,6 +7,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's channels as fixed-size rows in flat pages, in the order in which they opened. The pages
@@ -50,6 +51,25 @@ final class ChannelTable {
 
   Hash getDigest(ExecutionRules rules) {
     return digest.toHash(rules);
+  }
+
+  /** See {@link SetDigest#takeWork}. */
+  @Nullable Runnable takeDigestWork(int minChangeCount) {
+    return digest.takeWork(minChangeCount);
+  }
+
+  /** Returns the bytes of {@code rows}, one after another. */
+  byte[] copyRows(int[] rows) {
+    byte[] copies = new byte[rows.length * Channel.ROW_BYTES];
+    for (int i = 0; i < rows.length; i++) {
+      System.arraycopy(
+          pages.get(rows[i] / ROWS_PER_PAGE),
+          getOffset(rows[i]),
+          copies,
+          i * Channel.ROW_BYTES,
+          Channel.ROW_BYTES);
+    }
+    return copies;
   }
 
   /** Returns the row of {@code key}, or -1. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A collision-resistant digest of a set, with the parameters of LtHash16. An element's hash is a
  * ChaCha20 key, whose first 2,048 bytes of keystream are 1,024 little-endian numbers. These vectors
- * are added modulo 2^16. One thread owns it.
+ * are added modulo 2^16. One thread at a time uses it.
  */
 final class LatticeHash {
   private static final int DIMENSION = 1_024;
@@ -54,7 +54,7 @@ final class LatticeHash {
     }
   }
 
-  private void addPending() {
+  void addPending() {
     pendingFactors.forEach(this::addVector);
     pendingFactors.clear();
   }

@@ -26,6 +26,11 @@ final class RefusalTable {
     return digest.toHash(rules);
   }
 
+  /** See {@link SetDigest#takeWork}. */
+  @Nullable Runnable takeDigestWork(int minChangeCount) {
+    return digest.takeWork(minChangeCount);
+  }
+
   Entry.@Nullable Refusal find(Hash transferId) {
     return byTransferId.get(transferId);
   }

@@ -81,7 +81,7 @@ public final class ZoneState {
   private final OutflowWindow outflowWindow;
   final ChannelTable channels;
   final RefusalTable refusals = new RefusalTable();
-  final TitleTree titles = new TitleTree();
+  final TitleTree titles;
 
   /** The last channel read or stored. A payment reads each channel to decide, then to apply. */
   private @Nullable Channel lastChannel;
@@ -111,7 +111,7 @@ public final class ZoneState {
     links = new ArrayList<>(summary.links);
     outflowWindow = new OutflowWindow(summary.outflowMinima);
     channels = new ChannelTable(slotSeed, channelPages, summary.channelCount);
-    titles.markChanged(0, channels.size());
+    titles = new TitleTree(zone, channels);
   }
 
   static Summary createInitialSummary(int zoneCount) {
@@ -137,20 +137,29 @@ public final class ZoneState {
     return computeDigest(rules);
   }
 
+  /** Like {@link #computeDigest}, but it detects only faults, and so needs no deferred work. */
+  Hash computeFingerprint() {
+    return computeDigest(rules, ExecutionRules.V2);
+  }
+
   /** Returns the entry that signs this state, and continues under {@code nextRules}. */
   Entry.StateDigest createDigestEntry(ExecutionRules nextRules) {
     return new Entry.StateDigest(nextRules.getVersion(), computeDigest(nextRules));
   }
 
   private Hash computeDigest(ExecutionRules digestRules) {
+    return computeDigest(digestRules, digestRules);
+  }
+
+  private Hash computeDigest(ExecutionRules digestRules, ExecutionRules setRules) {
     return Domain.ZONE_STATE.hash(
         new DigestInput(
             networkId,
             zone,
             digestRules.getVersion(),
             toSummary(head.withLedgerHeight(0)),
-            channels.getDigest(digestRules),
-            refusals.getDigest(digestRules)));
+            channels.getDigest(setRules),
+            refusals.getDigest(setRules)));
   }
 
   private Summary toSummary(ChainHead summaryHead) {
@@ -358,8 +367,7 @@ public final class ZoneState {
 
   private void storeChannel(Channel channel) {
     lastChannel = channel;
-    int row = channels.put(channel);
-    titles.markChanged(row, row + 1);
+    titles.markChanged(channels.put(channel));
   }
 
   /** Stops the replica before it signs a state that breaks a rule. */

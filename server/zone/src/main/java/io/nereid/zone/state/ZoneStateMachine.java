@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,14 @@ public final class ZoneStateMachine {
       @Nullable SignedLedgerHeader epochHeader,
       int unreleasedBlockCount) {}
 
-  private static final int MIN_SLICE_LEAVES = 32;
+  /** Fewer changed rows do not pay for waking a worker. */
+  private static final int MIN_EARLY_ROWS = 256;
+
+  /** The limit just before a checkpoint, which then hashes fewer rows than this itself. */
+  private static final int MIN_LATE_ROWS = 16;
+
+  /** The late limit applies in this fraction of an epoch. */
+  private static final int LATE_FRACTION_DIVISOR = 16;
 
   private final ZoneState state;
   private final int generation;
@@ -57,9 +65,6 @@ public final class ZoneStateMachine {
   private final Deque<Block> unreleasedBlocks;
 
   private long expectedCheckpointTime = Long.MAX_VALUE;
-
-  /** Zero until the preparation of the next checkpoint starts. */
-  private int sliceLeafCount;
 
   private Hash titleSeed;
   private Int128 netDebitCap;
@@ -112,9 +117,18 @@ public final class ZoneStateMachine {
 
   /** Extends {@link ZoneState#computeDigest} by what the log determines and the blocks do not. */
   public Hash computeDigest() {
+    return extendDigest(state.computeDigest());
+  }
+
+  /** Like {@link #computeDigest}, at a lower cost. It detects faults, but not a crafted state. */
+  public Hash computeFingerprint() {
+    return extendDigest(state.computeFingerprint());
+  }
+
+  private Hash extendDigest(Hash stateDigest) {
     return Domain.REPLICA_STATE.hash(
         new DigestInput(
-            state.computeDigest(),
+            stateDigest,
             state.getHead().ledgerHeight(),
             titleSeed,
             netDebitCap,
@@ -187,28 +201,27 @@ public final class ZoneStateMachine {
   }
 
   /**
-   * Hashes a slice of the title tree if a checkpoint is due soon, so that the checkpoint does not
-   * stall payments (journal/title-tree.md). Calling it or not changes no block.
+   * Returns tasks for a worker, which hash the recent changes so that the next checkpoint does not
+   * stall payments (journal/title-tree.md). Whether and when they run changes no block.
    */
-  public void prepareCheckpoint() {
+  public List<Runnable> takeDeferredWork() {
+    if (titleSeed.equals(Hash.ZERO)) {
+      return List.of();
+    }
     long remainingMillis = expectedCheckpointTime - state.getHead().time();
-    // In an outage of the ledger, the nodes that are saved for proofs must not keep growing.
-    boolean isDue =
-        remainingMillis <= blockIntervalMillis / 4 && remainingMillis > -blockIntervalMillis;
-    int changedCount = isDue ? state.titles.countChangedLeaves() : 0;
-    if (changedCount < MIN_SLICE_LEAVES) {
-      return;
-    }
-    if (sliceLeafCount == 0) {
-      // If most leaves change in every epoch, early work would be stale again at its end.
-      boolean isDense = changedCount > state.channels.size() / 2;
-      if (isDense && remainingMillis > blockIntervalMillis / 12) {
-        return;
-      }
-      sliceLeafCount = MIN_SLICE_LEAVES + changedCount / (isDense ? 8 : 32);
-    }
+    // A checkpoint that is a whole interval overdue shows an outage of the ledger.
+    boolean isLate =
+        remainingMillis <= blockIntervalMillis / LATE_FRACTION_DIVISOR
+            && remainingMillis > -blockIntervalMillis;
+    int minRowCount = isLate ? MIN_LATE_ROWS : MIN_EARLY_ROWS;
     state.titles.setRules(state.getRules());
-    state.titles.prepare(state.channels.size(), this::computeTitleLeaf, sliceLeafCount);
+    Runnable titles = state.titles.takeWork(titleSeed, minRowCount, isLate);
+    // A changed row leaves the set, and enters it again.
+    Runnable channels = state.channels.takeDigestWork(2 * minRowCount);
+    Runnable refusals = state.refusals.takeDigestWork(2 * minRowCount);
+    return titles == null && channels == null && refusals == null
+        ? List.of()
+        : Stream.of(titles, channels, refusals).filter(Objects::nonNull).toList();
   }
 
   /**
@@ -274,7 +287,7 @@ public final class ZoneStateMachine {
 
   private Block closeEpoch(SignedLedgerHeader nextEpoch, long time) {
     state.titles.setRules(state.getRules());
-    SumNode root = state.titles.update(state.channels.size(), this::computeTitleLeaf);
+    SumNode root = state.titles.update(titleSeed);
     Books books = state.getBooks();
     ZoneState.requireInvariant(
         !books.titlesTotal().isGreaterThan(root.sum()),
@@ -283,17 +296,9 @@ public final class ZoneStateMachine {
     Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
     epochHeader = nextEpoch;
     expectedCheckpointTime = time + blockIntervalMillis;
-    sliceLeafCount = 0;
+
     lastCheckpoint = createBlock(checkpoint, time);
     return lastCheckpoint;
-  }
-
-  private SumNode computeTitleLeaf(int row) {
-    Channel channel = state.channels.get(row);
-    return SumNode.ofTitle(
-        new Address(state.getZone(), channel.key()),
-        channel.computeTitle().max(Int128.ZERO),
-        BatchExecution.deriveSalt(titleSeed, row));
   }
 
   private Block createBlock(Entry onlyEntry, long time) {

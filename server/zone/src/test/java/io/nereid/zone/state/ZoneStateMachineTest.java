@@ -199,7 +199,7 @@ class ZoneStateMachineTest {
         zone.submit(payment);
       }
       for (int slice = 0; slice <= epoch; slice++) {
-        home.machine.prepareCheckpoint();
+        home.machine.takeDeferredWork().forEach(Runnable::run);
       }
       assertThat(home.machine.proveTitle(alice.address, ZoneFixture.ZONE_KEY))
           .isNotNull()
