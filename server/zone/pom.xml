@@ -23,5 +23,9 @@
       <groupId>io.nereid</groupId>
       <artifactId>nereid-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

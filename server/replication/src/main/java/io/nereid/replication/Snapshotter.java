@@ -57,7 +57,10 @@ final class Snapshotter {
     boolean isRepair = damage != null;
     if (writing
         || appliedIndex < store.getBaseIndex()
-        || (!isRepair && measureLog(getSnapshotIndex(), appliedIndex) < trigger)) {
+        || (!isRepair
+            && measureLog(
+                    getSnapshotIndex(), appliedIndex, SnapshotPolicy.LOG_BYTES_PER_SNAPSHOT_BYTE)
+                < trigger)) {
       return;
     }
     writing = true;
@@ -81,7 +84,7 @@ final class Snapshotter {
       baseIndex = index;
       damage = null;
     }
-    while (measureLog(baseIndex, index)
+    while (measureLog(baseIndex, index, 1)
         > (baseIndex < requiredIndex ? MIN_RETENTION : MAX_RETENTION)) {
       baseIndex++;
     }
@@ -94,11 +97,17 @@ final class Snapshotter {
     snapshotCount++;
   }
 
-  /** Returns the amount of log between two indexes, in multiples of the policy's threshold. */
-  private double measureLog(long fromIndex, long toIndex) {
+  /**
+   * Returns the amount of log between two indexes, in multiples of the policy's threshold or of
+   * {@code snapshotMultiple} snapshots, whichever is larger.
+   */
+  private double measureLog(long fromIndex, long toIndex, int snapshotMultiple) {
     SnapshotFile snapshot = store.getSnapshot();
     double byteThreshold =
-        (double) Math.max(policy.minLogBytes(), snapshot == null ? 0 : snapshot.byteCount());
+        (double)
+            Math.max(
+                policy.minLogBytes(),
+                snapshot == null ? 0 : snapshotMultiple * snapshot.byteCount());
     return Math.max(
         (double) (toIndex - fromIndex) / policy.logEntryCount(),
         (double) store.countBytes(fromIndex, toIndex) / byteThreshold);

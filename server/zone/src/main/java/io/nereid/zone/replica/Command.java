@@ -31,4 +31,8 @@ sealed interface Command {
   @Variant(4)
   record LoadChunk(int zone, int generation, int index, int count, Bytes chunk)
       implements Command {}
+
+  /** The encoding of an {@link Execute}. */
+  @Variant(5)
+  record CompressedExecute(Compressed execute) implements Command {}
 }

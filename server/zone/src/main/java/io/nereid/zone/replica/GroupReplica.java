@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** One replica of a group's log, which passes each entry to its zones. Owned by the event loop. */
 public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog {
   private static final Codec<Command> COMMAND = Command.getCodec();
+  private static final Codec<Command.Execute> EXECUTE = Codec.of(Command.Execute.class);
+
+  /** Compression adds up to 0.4% to bytes that have no redundancy. */
+  private static final int MAX_EXECUTE_BYTES = ReplicatedLog.MAX_COMMAND_BYTES / 100 * 99;
 
   private final GroupContext group;
   private final int logGeneration;
@@ -54,6 +58,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   /** {@code onDiscarded} must replace this replica, which has stopped, with a new one. */
   public GroupReplica(GroupContext group, int logGeneration, Consumer<GroupReplica> onDiscarded) {
+    Compressed.loadLibrary();
     this.group = group;
     this.logGeneration = logGeneration;
     this.onDiscarded = onDiscarded;
@@ -128,14 +133,14 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   @Override
   public void propose(List<ZoneBatch> batches, Runnable onApplied) {
-    Command command = new Command.Execute(batches);
-    byte[] encoded = COMMAND.encode(command);
-    if (encoded.length > ReplicatedLog.MAX_COMMAND_BYTES && batches.size() > 1) {
+    Command.Execute command = new Command.Execute(batches);
+    byte[] encoded = EXECUTE.encode(command);
+    if (encoded.length > MAX_EXECUTE_BYTES && batches.size() > 1) {
       propose(batches.subList(0, batches.size() / 2), () -> {});
       propose(batches.subList(batches.size() / 2, batches.size()), onApplied);
     } else {
       proposals.add(new Proposal(command, onApplied));
-      log.propose(encoded);
+      log.propose(COMMAND.encode(new Command.CompressedExecute(Compressed.compress(encoded))));
     }
   }
 
@@ -204,6 +209,8 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
           getZone(it.zone()).executeBatch(it.generation(), it.batch());
         }
       }
+      case Command.CompressedExecute(Compressed execute) ->
+          applyCommand(EXECUTE.decode(execute.decompress()));
       case Command.LoadChunk chunk -> getZone(chunk.zone()).loadChunk(chunk);
       case Command.ExecuteV1(BatchV1 batch) ->
           getZone(firstZone).executeBatch(logGeneration, batch.toBatch());

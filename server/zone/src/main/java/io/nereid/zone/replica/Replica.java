@@ -9,6 +9,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.ForeignDataException;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.GroupLeader;
@@ -200,13 +201,24 @@ public final class Replica {
 
   GroupSnapshot.Part takeSnapshot() {
     int zone = context.getZone();
+    Hash digest = computeDigest(ZoneStateMachine::computeDigest);
     if (machine == null) {
       return new GroupSnapshot.Part(
-          zone, generation, GroupSnapshot.Stage.LOADING, List.copyOf(loadedChunks), () -> {});
+          zone,
+          generation,
+          GroupSnapshot.Stage.LOADING,
+          digest,
+          List.copyOf(loadedChunks),
+          () -> {});
     }
     ZoneSnapshot snapshot = machine.takeSnapshot();
     return new GroupSnapshot.Part(
-        zone, generation, GroupSnapshot.Stage.RUNNING, snapshot.toChunks(), snapshot::close);
+        zone,
+        generation,
+        GroupSnapshot.Stage.RUNNING,
+        digest,
+        snapshot.toChunks(),
+        snapshot::close);
   }
 
   void clearState() {
@@ -221,6 +233,12 @@ public final class Replica {
       requireOwnNetwork(loadState(ZoneSnapshot.fromChunks(chunks.iterator())).getEpochHeader());
     } else {
       loadedChunks.addAll(chunks);
+    }
+    Hash digest = computeDigest(ZoneStateMachine::computeDigest);
+    if (header.digest() != null && !header.digest().equals(digest)) {
+      throw new CorruptDataException(
+          "the snapshot of zone %d has the digest %s, expected %s"
+              .formatted(header.zone(), digest, header.digest()));
     }
   }
 
