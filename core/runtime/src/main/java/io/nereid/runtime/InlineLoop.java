@@ -9,7 +9,13 @@ import java.util.random.RandomGenerator;
  * A view of an event loop that computes on the loop's own thread. Where each core has a loop
  * already, a worker would only add two wake-ups to each task.
  */
-public record InlineLoop(EventLoop loop) implements EventLoop {
+public class InlineLoop implements EventLoop {
+  private final EventLoop loop;
+
+  public InlineLoop(EventLoop loop) {
+    this.loop = loop;
+  }
+
   @Override
   public <T> void compute(Supplier<T> work, Consumer<T> callback) {
     loop.execute(() -> callback.accept(work.get()));

@@ -57,7 +57,8 @@ final class GatewayWarmUp {
   private GatewayWarmUp(String url, ClientConfig network, NettyEventLoop loop, Runnable onDone) {
     this.url = url;
     this.loop = loop;
-    this.clientFactory = NettyHttpClient.createIsolatedFactory(loop, network.caCertificate());
+    this.clientFactory =
+        NettyHttpClient.createIsolatedFactory(loop, network.caCertificate(), Runnable::run);
     this.onDone = onDone;
   }
 

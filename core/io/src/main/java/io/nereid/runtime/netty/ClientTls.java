@@ -7,6 +7,7 @@ import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -14,7 +15,9 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,8 @@ final class ClientTls {
     SslContextBuilder builder =
         authorityPem == null
             ? SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS")
-            : createNodeClient().trustManager(Pem.parseCertificate(authorityPem));
+            : createNodeClient()
+                .trustManager(createTrustManager(List.of(Pem.parseCertificate(authorityPem))));
     // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
     return build(builder, provider, "TLSv1.3", "TLSv1.2");
   }
@@ -71,9 +75,27 @@ final class ClientTls {
           new ArrayList<>(
               List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
       authorities.add(Pem.parseCertificate(authorityPem));
-      return build(createNodeClient().trustManager(authorities), SslProvider.OPENSSL, "TLSv1.3");
+      return build(
+          createNodeClient().trustManager(createTrustManager(authorities)),
+          SslProvider.OPENSSL,
+          "TLSv1.3");
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot read the system's certificate authorities", e);
+    }
+  }
+
+  private static TrustManager createTrustManager(List<X509Certificate> authorities) {
+    try {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (X509Certificate authority : authorities) {
+        store.setCertificateEntry(Integer.toString(store.size()), authority);
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(store);
+      return new CachingTrustManager((X509ExtendedTrustManager) factory.getTrustManagers()[0]);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("cannot create a trust manager", e);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The keep-alive connections to one base URL. Each carries one request at a time. */
@@ -47,6 +48,7 @@ final class HttpConnectionPool {
   private final URI base;
   private final int port;
   private final @Nullable SslContext tlsContext;
+  private final @Nullable Executor handshakeExecutor;
   private final @Nullable URI proxy;
   private final boolean isResetOnClose;
   private final Deque<IdleConnection> idleConnections = new ArrayDeque<>(1);
@@ -64,9 +66,11 @@ final class HttpConnectionPool {
       NettyEventLoop loop,
       URI base,
       @Nullable SslContext tlsContext,
+      @Nullable Executor handshakeExecutor,
       @Nullable URI proxy,
       boolean isResetOnClose) {
     this.isResetOnClose = isResetOnClose;
+    this.handshakeExecutor = handshakeExecutor;
     this.proxy = proxy;
     this.loop = loop;
     this.base = base;
@@ -185,6 +189,9 @@ final class HttpConnectionPool {
               }
             });
     channel.pipeline().addFirst(tls);
+    if (handshakeExecutor != null) {
+      channel.pipeline().addFirst(new HandshakeGate(tls.handshakeFuture(), handshakeExecutor));
+    }
   }
 
   IOException describeFailure(Throwable cause) {

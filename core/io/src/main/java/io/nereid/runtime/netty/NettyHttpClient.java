@@ -10,6 +10,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class NettyHttpClient implements HttpClient {
   private final Map<String, HttpConnectionPool> pools = new HashMap<>();
   private @Nullable SslContext tlsContext;
   private HttpProxies proxies = HttpProxies.NONE;
+  private @Nullable Executor handshakeExecutor;
   private boolean isClosed;
 
   /** Nereid's nodes expect a reset, but another server may log it as an error. */
@@ -53,11 +55,19 @@ public final class NettyHttpClient implements HttpClient {
     return client;
   }
 
-  /** Returns a source of cheap clients that, like separate devices, never resume a TLS session. */
+  /**
+   * Returns a source of cheap clients that, like separate devices, never resume a TLS session.
+   *
+   * @param handshakeExecutor runs the steps of their handshakes, in order and on {@code loop}
+   */
   public static Supplier<NettyHttpClient> createIsolatedFactory(
-      NettyEventLoop loop, @Nullable String caCertificatePem) {
+      NettyEventLoop loop, @Nullable String caCertificatePem, Executor handshakeExecutor) {
     SslContext shared = ClientTls.createIsolatedClient(caCertificatePem);
-    return () -> new NettyHttpClient(loop, () -> shared, true);
+    return () -> {
+      NettyHttpClient client = new NettyHttpClient(loop, () -> shared, true);
+      client.handshakeExecutor = handshakeExecutor;
+      return client;
+    };
   }
 
   /** Tunnels to each server through the proxy that {@code settings} name for it. Call it first. */
@@ -94,12 +104,14 @@ public final class NettyHttpClient implements HttpClient {
     URI proxy = proxies.findProxy(base).orElse(null);
     Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
     if (usesTls && publicFactory != null) {
-      return new HttpConnectionPool(loop, base, publicFactory.get(), proxy, isResetOnClose);
+      return new HttpConnectionPool(
+          loop, base, publicFactory.get(), handshakeExecutor, proxy, isResetOnClose);
     }
     // Loading the TLS library is a noticeable part of a CLI call, so it waits until it is needed.
     if (usesTls && tlsContext == null) {
       tlsContext = tlsContextFactory.get();
     }
-    return new HttpConnectionPool(loop, base, usesTls ? tlsContext : null, proxy, isResetOnClose);
+    return new HttpConnectionPool(
+        loop, base, usesTls ? tlsContext : null, handshakeExecutor, proxy, isResetOnClose);
   }
 }

@@ -11,6 +11,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.MapperFeature;
@@ -43,6 +44,7 @@ public final class Json {
                           .maxNestingDepth(32)
                           .maxNumberLength(64)
                           .build())
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .build())
           .annotationIntrospector(new NullnessIntrospector())
@@ -55,9 +57,18 @@ public final class Json {
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
           .addModule(
               new SimpleModule()
+                  .setValueInstantiators(new RecordInstantiator.Installer())
                   .addSerializer(long.class, ToStringSerializer.instance)
                   .addSerializer(Long.class, ToStringSerializer.instance))
           .build();
+
+  private static final ClassValue<ObjectReader> READERS =
+      new ClassValue<>() {
+        @Override
+        protected ObjectReader computeValue(Class<?> type) {
+          return MAPPER.readerFor(type);
+        }
+      };
 
   private Json() {}
 
@@ -71,7 +82,7 @@ public final class Json {
 
   /** Parses {@code json}, or throws a {@link MalformedException} that names the field. */
   public static <T> T decode(byte[] json, Class<T> type) {
-    return decode(json, MAPPER.readerFor(type), type);
+    return decode(json, READERS.get(type), type);
   }
 
   /** Like {@link #decode}, and rejects unknown fields. */

@@ -7,8 +7,8 @@ import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.codec.Writable;
+import java.util.Arrays;
 import java.util.Locale;
-import java.util.regex.Pattern;
 
 /**
  * A channel, or a ledger account if {@code zone} is {@link #LEDGER_ZONE}. Its text is {@code nrd1}
@@ -20,7 +20,7 @@ public record Address(int zone, PublicKey key) implements Comparable<Address>, W
       Codec.from((out, address) -> address.writeTo(out), Address::read);
 
   private static final String PREFIX = "nrd1";
-  private static final Pattern TEXT = Pattern.compile(PREFIX + "[a-z2-7]{64}");
+  private static final int TEXT_LENGTH = PREFIX.length() + 64;
   private static final int CHECKSUM_BYTES = 6;
 
   public Address {
@@ -40,13 +40,16 @@ public record Address(int zone, PublicKey key) implements Comparable<Address>, W
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Address parse(String text) {
     String normalized = text.strip().toLowerCase(Locale.ROOT);
-    if (!TEXT.matcher(normalized).matches()) {
+    String digits = normalized.substring(Math.min(PREFIX.length(), normalized.length()));
+    if (normalized.length() != TEXT_LENGTH
+        || !normalized.startsWith(PREFIX)
+        || !Base32.isValid(digits)) {
       throw new MalformedException(
           "address is '" + text + "', expected " + PREFIX + " and 64 Base32 characters");
     }
-    byte[] bytes = Base32.decode(normalized.substring(PREFIX.length()));
+    byte[] bytes = Base32.decode(digits);
     Address address = CUSTOM_CODEC.read(new Decoder(bytes));
-    if (!address.toString().equals(normalized)) {
+    if (!Arrays.equals(address.encodeWithChecksum(), bytes)) {
       throw new MalformedException("address '" + text + "' has a wrong checksum");
     }
     return address;
@@ -69,9 +72,13 @@ public record Address(int zone, PublicKey key) implements Comparable<Address>, W
   @JsonValue
   @Override
   public String toString() {
-    Encoder out = new Encoder();
+    return PREFIX + Base32.encode(encodeWithChecksum());
+  }
+
+  private byte[] encodeWithChecksum() {
+    Encoder out = new Encoder(Short.BYTES + Hash.BYTES + CHECKSUM_BYTES);
     CUSTOM_CODEC.write(out, this);
     out.writeRaw(Domain.ADDRESS_CHECKSUM.hash(this).toBytes(), 0, CHECKSUM_BYTES);
-    return PREFIX + Base32.encode(out.toByteArray());
+    return out.toByteArray();
   }
 }

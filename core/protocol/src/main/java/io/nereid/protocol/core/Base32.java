@@ -1,5 +1,7 @@
 package io.nereid.protocol.core;
 
+import java.util.stream.IntStream;
+
 /**
  * Lowercase RFC 4648 Base32 of whole 5-byte groups. Commons Codec allocates 8 KiB a call, and
  * verifying BouncyCastle's signed jar would stall a node's first request.
@@ -7,6 +9,9 @@ package io.nereid.protocol.core;
 final class Base32 {
   private static final String ALPHABET = "abcdefghijklmnopqrstuvwxyz234567";
   private static final int DIGIT_BITS = 5;
+
+  private static final int[] DIGIT_VALUES =
+      IntStream.range(0, 128).map(ALPHABET::indexOf).toArray();
 
   private Base32() {}
 
@@ -23,14 +28,28 @@ final class Base32 {
     return text.toString();
   }
 
-  /** The caller has checked that {@code text} holds only digits of the alphabet. */
+  static boolean isValid(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (getDigitValue(text.charAt(i)) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns -1 for a character outside the alphabet. */
+  private static int getDigitValue(char digit) {
+    return digit < DIGIT_VALUES.length ? DIGIT_VALUES[digit] : -1;
+  }
+
+  /** {@code text} must be {@link #isValid valid}. */
   static byte[] decode(String text) {
     byte[] bytes = new byte[text.length() * DIGIT_BITS / Byte.SIZE];
     int bits = 0;
     int bitCount = 0;
     int byteCount = 0;
     for (int i = 0; i < text.length(); i++) {
-      bits = bits << DIGIT_BITS | ALPHABET.indexOf(text.charAt(i));
+      bits = bits << DIGIT_BITS | getDigitValue(text.charAt(i));
       bitCount += DIGIT_BITS;
       if (bitCount >= Byte.SIZE) {
         bitCount -= Byte.SIZE;

@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -170,6 +171,34 @@ class NettyHttpTest {
               IOException.class,
               e -> assertThat(e).hasStackTraceContaining("SSLHandshakeException"));
     }
+  }
+
+  @Test
+  void clientRejectsForAnotherHostACertificateThatItHasAccepted() throws Exception {
+    String url = startServer(issue(AUTHORITY, NodeId.LEDGER, "127.0.0.1"), HttpLimits.DEFAULT);
+    assertThat(get(url, "/delay/0").status()).isEqualTo(200);
+
+    assertThat(fetch("https://localhost:" + port, HttpRequest.ofGet("/delay/0"), LONG))
+        .isInstanceOfSatisfying(
+            IOException.class, e -> assertThat(e).hasStackTraceContaining("SSLHandshakeException"));
+  }
+
+  @Test
+  void isolatedClientContinuesItsHandshakeOnlyOnItsExecutor() throws Exception {
+    String url = startServer(issue(AUTHORITY, NodeId.LEDGER, "127.0.0.1"), HttpLimits.DEFAULT);
+    BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
+    BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+    HttpClient isolated =
+        NettyHttpClient.createIsolatedFactory(
+                clientLoop, Pem.encode(AUTHORITY.getCertificate()), steps::add)
+            .get();
+    clientLoop.execute(
+        () -> isolated.fetch(url, HttpRequest.ofGet("/delay/0"), LONG, results::add, results::add));
+    Runnable step = takeNext(steps);
+    assertThat(results.poll(SHORT.toMillis(), TimeUnit.MILLISECONDS)).isNull();
+    clientLoop.execute(step);
+
+    assertThat(takeNext(results)).isInstanceOf(HttpResponse.class);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asynchronous clients of one network. It and everything that it returns are owned by the event
@@ -38,12 +39,12 @@ public final class NetworkClient {
   private final ServerGroup ledgerServer;
   private final LedgerHttpClient ledger;
   private final SealMonitor seals;
-  private final NetworkClock clock;
 
   private final Map<Integer, ZoneClient> zones = new HashMap<>();
   private final Map<Integer, ServerGroup> watchtowersByZone = new HashMap<>();
   private CompletableFuture<Boolean> keyRead = CompletableFuture.completedFuture(false);
   private Deadline keyReadExpiry;
+  private @Nullable NetworkClock clock;
 
   public NetworkClient(EventLoop loop, HttpClient http, Genesis genesis, Topology topology) {
     this.loop = loop;
@@ -60,7 +61,6 @@ public final class NetworkClient {
     this.networkId = verifier.getCurrent().getRegistry().networkId();
     this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
 
-    this.clock = new NetworkClock(preferGateways(getAllWatchtowers()), ledger);
     this.seals = new SealMonitor(loop, ledger, verifier);
   }
 
@@ -73,6 +73,9 @@ public final class NetworkClient {
   }
 
   public NetworkClock getClock() {
+    if (clock == null) {
+      clock = new NetworkClock(preferGateways(getAllWatchtowers()), ledger);
+    }
     return clock;
   }
 

@@ -33,6 +33,11 @@ public final class RefreshingVerifier {
   private static final Duration CONFIRMATION_INTERVAL = Duration.ofMillis(500);
   private static final int MIN_ITEMS_PER_TASK = 32;
 
+  private record InitialKeys(Genesis genesis, KeyRegistry registry) {}
+
+  /** A service that opens a client for each of its users passes the same genesis each time. */
+  private static volatile @Nullable InitialKeys lastInitialKeys;
+
   private final EventLoop loop;
   private final Genesis genesis;
   private final TopologyFollower topology;
@@ -51,7 +56,18 @@ public final class RefreshingVerifier {
     this.genesis = genesis;
     this.topology = topology;
     this.headSourcesOfZone = headSourcesOfZone;
-    this.verifier = new EvidenceVerifier(KeyRegistry.fromGenesis(genesis));
+    this.verifier = new EvidenceVerifier(getInitialKeys(genesis));
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // Comparing the contents would cost as much as hashing them.
+  private static KeyRegistry getInitialKeys(Genesis genesis) {
+    InitialKeys cached = lastInitialKeys;
+    if (cached == null || cached.genesis != genesis) {
+      cached = new InitialKeys(genesis, KeyRegistry.fromGenesis(genesis));
+      lastInitialKeys = cached;
+    }
+    return cached.registry;
   }
 
   /** Returns the thread-safe verifier for the keys that are known now. */

@@ -12,12 +12,13 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ final class Visit {
   private static final Duration TIMEOUT = LoadEngine.PAYMENT_TIMEOUT;
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+  /**
+   * A start waits for the next multiple of this, so that handshakes run back to back on warm
+   * caches.
+   */
+  private static final long START_TICK_NANOS = Duration.ofMillis(10).toNanos();
+
   /** Receives a visit's events, on its loop. */
   interface Listener {
     /** {@code timing} is null unless the outcome, verified at {@code time}, is final. */
@@ -44,7 +51,7 @@ final class Visit {
 
   /** What the visits of one loop share. */
   record Context(
-      EventLoop loop,
+      SharedLoop loop,
       ClientConfig config,
       Supplier<NettyHttpClient> clientFactory,
       AccountKeys keys,
@@ -78,13 +85,19 @@ final class Visit {
 
   /** Connects and reads the channel, {@link WalletVisits#LEAD_TIME} before the scheduled send. */
   void start() {
-    runAt(sendTime - WalletVisits.LEAD_TIME.toNanos(), this::connect);
+    long startTime = sendTime - WalletVisits.LEAD_TIME.toNanos();
+    runAt(
+        Math.ceilDiv(startTime, START_TICK_NANOS) * START_TICK_NANOS,
+        () -> context.loop.executeWhenIdle(this::connect));
   }
 
   private void connect() {
+    if (isFinished) {
+      return;
+    }
     NetworkClient network =
         new NetworkClient(
-            context.loop, tracer, context.config.genesis(), context.config.topology());
+            new ClientLoop(), tracer, context.config.genesis(), context.config.topology());
     SigningKey key = context.keys.getSigningKey(payment.sender());
     ReadCredentials owner = ReadCredentials.ofOwner(context.keys.getZone(payment.sender()), key);
     session = new Session(network, key, network.createReader(owner));
@@ -256,6 +269,22 @@ final class Visit {
 
   private void reportViolation(String description) {
     context.listener.onViolation("account " + payment.sender() + ": " + description);
+  }
+
+  /** Verifies the history in the background, so that it delays no other visit's payment. */
+  private final class ClientLoop extends InlineLoop {
+    ClientLoop() {
+      super(context.loop);
+    }
+
+    @Override
+    public <T> void compute(Supplier<T> work, Consumer<T> callback) {
+      if (isFinished) {
+        context.loop.executeInBackground(() -> callback.accept(work.get()));
+      } else {
+        super.compute(work, callback);
+      }
+    }
   }
 
   private Session getSession() {

@@ -1,12 +1,9 @@
 package io.nereid.testkit.load;
 
 import io.nereid.protocol.api.Outcome;
-import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.Mailbox;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.netty.Descriptors;
-import io.nereid.runtime.netty.NettyEventLoop;
-import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,28 +38,23 @@ public final class WalletVisits implements AutoCloseable {
   private final ClientConfig config;
   private final ReferenceClock clock;
   private final VisitObserver observer;
-  private final List<NettyEventLoop> loops = new ArrayList<>();
-  private final List<Supplier<NettyHttpClient>> clientFactories = new ArrayList<>();
+  private final VisitLoops loops;
 
   public WalletVisits(
       ClientConfig config,
-      int loopCount,
+      int maxLoopCount,
       ReferenceClock clock,
       VisitObserver observer,
       Consumer<Throwable> failureHandler) {
     this.config = config;
     this.clock = clock;
     this.observer = observer;
-    for (int index = 0; index < loopCount; index++) {
-      NettyEventLoop loop = NettyEventLoop.start("visits-" + index, 1, failureHandler);
-      loops.add(loop);
-      clientFactories.add(NettyHttpClient.createIsolatedFactory(loop, config.caCertificate()));
-    }
+    this.loops = new VisitLoops(maxLoopCount, config.caCertificate(), failureHandler);
   }
 
   @Override
   public void close() {
-    loops.forEach(NettyEventLoop::close);
+    loops.close();
   }
 
   SubmissionPath createPath(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
@@ -83,23 +74,16 @@ public final class WalletVisits implements AutoCloseable {
     private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
 
     private int openCount;
-    private int nextLoopIndex;
 
     VisitPath(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
       this.context = context;
       this.receiver = receiver;
       context.getLoop().scheduleRepeating(ADVANCE.dividedBy(4), this::handleEvents);
-      for (int index = 0; index < loops.size(); index++) {
-        NettyEventLoop loop = loops.get(index);
-        mailboxes.add(new Mailbox<>(context.getLoop(), loop, Runnable::run));
+      for (VisitLoops.Member member : loops.getMembers()) {
+        mailboxes.add(new Mailbox<>(context.getLoop(), member.thread(), Runnable::run));
         visitContexts.add(
             new Visit.Context(
-                new InlineLoop(loop),
-                config,
-                clientFactories.get(index),
-                context.keys(),
-                observer,
-                this));
+                member.loop(), config, member.clientFactory(), context.keys(), observer, this));
       }
     }
 
@@ -119,11 +103,11 @@ public final class WalletVisits implements AutoCloseable {
         return;
       }
       openCount++;
-      nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+      int loopIndex = loops.selectLoop();
       long signedSequence = context.accounts().getSequence(payment.sender());
-      Visit visit = new Visit(visitContexts.get(nextLoopIndex), payment, sendTime, signedSequence);
+      Visit visit = new Visit(visitContexts.get(loopIndex), payment, sendTime, signedSequence);
       String reference = new OrderReference(payment.index(), clock.toMicros(sendTime)).toString();
-      Mailbox<Runnable> mailbox = mailboxes.get(nextLoopIndex);
+      Mailbox<Runnable> mailbox = mailboxes.get(loopIndex);
       visitsByIndex.put(payment.index(), new OpenVisit(visit, reference, mailbox));
       mailbox.post(visit::start);
     }

@@ -14,14 +14,13 @@ import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import io.nereid.testkit.load.OrderReference;
 import io.nereid.testkit.load.ReferenceClock;
+import io.nereid.testkit.load.SharedLoop;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -53,7 +52,7 @@ public final class MerchantProcess {
   /** One merchant, and the first credit that it has not seen. */
   record Merchant(int zone, Hash seed, long fromSequence) {}
 
-  record Assignment(ClientConfig config, int loopCount, List<Merchant> merchants) {}
+  record Assignment(ClientConfig config, List<List<Merchant>> merchantsByLoop) {}
 
   sealed interface Event {
     /** A merchant's stream is open for the first time. */
@@ -74,15 +73,17 @@ public final class MerchantProcess {
 
   private final ClientConfig config;
   private final DataOutputStream output;
-  private final EventLoop loop;
+  private final SharedLoop loop;
   private final Supplier<NettyHttpClient> clientFactory;
   private final Deque<Merchant> unconnected = new ArrayDeque<>();
 
   private MerchantProcess(ClientConfig config, DataOutputStream output, NettyEventLoop loop) {
     this.config = config;
     this.output = output;
-    this.loop = new InlineLoop(loop);
-    this.clientFactory = NettyHttpClient.createIsolatedFactory(loop, config.caCertificate());
+    this.loop = new SharedLoop(loop);
+    this.clientFactory =
+        NettyHttpClient.createIsolatedFactory(
+            loop, config.caCertificate(), this.loop::executeInBackground);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -90,13 +91,10 @@ public final class MerchantProcess {
     Assignment assignment = Json.decode(input.readNBytes(input.readInt()), Assignment.class);
     DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
-    List<Merchant> merchants = assignment.merchants;
-    for (int index = 0; index < assignment.loopCount; index++) {
+    for (int index = 0; index < assignment.merchantsByLoop.size(); index++) {
       NettyEventLoop loop = NettyEventLoop.start("merchants-" + index, 1, MerchantProcess::halt);
       MerchantProcess listener = new MerchantProcess(assignment.config, output, loop);
-      for (int i = index; i < merchants.size(); i += assignment.loopCount) {
-        listener.unconnected.add(merchants.get(i));
-      }
+      listener.unconnected.addAll(assignment.merchantsByLoop.get(index));
       loop.execute(listener::start);
     }
     Ed25519.startBatchWarmUp();

@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
 /** The listening merchants of one generator, in {@link MerchantProcess}es. Thread-safe. */
 public final class Merchants implements AutoCloseable {
   private static final int MAX_STREAMS_PER_PROCESS = 50_000;
-  private static final int MAX_LOOPS_PER_PROCESS = 4;
+  private static final int SHARED_LOOPS_PER_PROCESS = 2;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -56,7 +56,10 @@ public final class Merchants implements AutoCloseable {
     this.listener = listener;
   }
 
-  /** Starts the merchants {@code accounts}. Reads {@code engine}'s accounts, so it must be idle. */
+  /**
+   * Starts the merchants {@code accounts}, of which the busiest come first. The first of each
+   * process has a loop to itself. Reads {@code engine}'s accounts, so it must be idle.
+   */
   public void start(ClientConfig config, LoadEngine engine, int[] accounts) throws IOException {
     merchantCount = accounts.length;
     int processCount =
@@ -64,18 +67,21 @@ public final class Merchants implements AutoCloseable {
             accounts.length,
             Math.min(MAX_STREAMS_PER_PROCESS, Descriptors.ofProcess().getMaxHttpConnections()));
     for (int index = 0; index < processCount; index++) {
-      List<MerchantProcess.Merchant> merchants = new ArrayList<>();
-      for (int i = index; i < accounts.length; i += processCount) {
-        merchants.add(
-            new MerchantProcess.Merchant(
-                engine.getKeys().getZone(accounts[i]),
-                engine.getKeys().getSigningKey(accounts[i]).getSeed(),
-                engine.getAccounts().getCreditSequence(accounts[i]) + 1));
+      List<List<MerchantProcess.Merchant>> merchantsByLoop = new ArrayList<>();
+      for (int loop = 0; loop <= SHARED_LOOPS_PER_PROCESS; loop++) {
+        merchantsByLoop.add(new ArrayList<>());
       }
-      int loopCount =
-          Math.clamp(
-              Runtime.getRuntime().availableProcessors() / processCount, 1, MAX_LOOPS_PER_PROCESS);
-      startProcess(new MerchantProcess.Assignment(config, loopCount, merchants));
+      for (int i = index; i < accounts.length; i += processCount) {
+        int loop = i == index ? 0 : 1 + i / processCount % SHARED_LOOPS_PER_PROCESS;
+        merchantsByLoop
+            .get(loop)
+            .add(
+                new MerchantProcess.Merchant(
+                    engine.getKeys().getZone(accounts[i]),
+                    engine.getKeys().getSigningKey(accounts[i]).getSeed(),
+                    engine.getAccounts().getCreditSequence(accounts[i]) + 1));
+      }
+      startProcess(new MerchantProcess.Assignment(config, merchantsByLoop));
     }
   }
 
