@@ -31,6 +31,7 @@
     <module>tools/harness</module>
     <module>tools/testkit</module>
     <module>tools/fuzz</module>
+    <module>tools/test-runner</module>
   </modules>
 
   <properties>
@@ -45,8 +46,6 @@
     <lint.option>-Xlint:all,-processing,-classfile</lint.option>
     <!-- One JVM of unit tests per 8 cores, and at least one. -->
     <forkCount>0.125C</forkCount>
-    <!-- The tests on real processes that run at once. Each has one cluster of a dozen JVMs. -->
-    <test.clusterCount>1</test.clusterCount>
     <!-- Ends a test JVM that hangs. On 2 cores, one JVM runs all the chaos scenarios in turn. -->
     <test.timeoutSeconds>5400</test.timeoutSeconds>
   </properties>
@@ -329,7 +328,7 @@
           <configuration>
             <argLine>-ea -Xmx3g --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-            <forkCount>${test.clusterCount}</forkCount>
+            <forkCount>1</forkCount>
             <forkedProcessTimeoutInSeconds>${test.timeoutSeconds}</forkedProcessTimeoutInSeconds>
             <useManifestOnlyJar>false</useManifestOnlyJar>
           </configuration>
@@ -374,6 +373,36 @@
       <properties>
         <corretto.classifier>linux-aarch_64</corretto.classifier>
       </properties>
+    </profile>
+    <!-- Lists each module's test dependencies for tools/test-runner. -->
+    <profile>
+      <id>test-runner</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-class-path</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path.txt</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Lets the static analysis compile beside running tests, without changing their classes. -->
+    <profile>
+      <id>separate-output</id>
+      <build>
+        <directory>${project.basedir}/target/separate</directory>
+      </build>
     </profile>
     <!-- Static analysis triples the compile time, so only `./nereid test` activates it. -->
     <profile>

@@ -36,26 +36,4 @@
       <artifactId>commons-csv</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- A few classes hold many long scenarios, so threads of one JVM take the place of forks. -->
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <forkCount>1</forkCount>
-          <properties>
-            <configurationParameters>
-              junit.jupiter.execution.parallel.enabled = true
-              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
-              junit.jupiter.execution.parallel.mode.default = concurrent
-              junit.jupiter.execution.parallel.config.strategy = fixed
-              junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.clusterCount}
-              junit.jupiter.execution.parallel.config.fixed.max-pool-size = ${test.clusterCount}
-            </configurationParameters>
-          </properties>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -13,10 +13,9 @@ import io.nereid.testkit.load.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** Small versions of the scenarios, without the timing bounds that need a fast machine. */
 class ExitScenariosIT {
@@ -50,14 +49,11 @@ class ExitScenariosIT {
 
   @TempDir Path directory;
 
-  @TestFactory
-  Stream<DynamicTest> keepsEveryPromise() {
-    return CASES.stream()
-        .map(
-            test -> DynamicTest.dynamicTest(test.name, () -> checkReport(test, runScenario(test))));
-  }
+  @ParameterizedTest
+  @FieldSource("CASES")
+  void keepsEveryPromise(Case test) {
+    ChaosReport report = runScenario(test);
 
-  private static void checkReport(Case test, ChaosReport report) {
     assertThat(report.violations()).isEmpty();
     assertThat(report.measurements().get("audits").longValue()).isPositive();
     assertThat(test.positiveMeasurements)
