@@ -17,9 +17,9 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -74,19 +74,26 @@ final class Sockets {
       Duration timeout,
       Consumer<Channel> onConnect,
       Consumer<IOException> onFailure) {
-    Consumer<Throwable> reportFailure =
-        cause -> onFailure.accept(describeFailure("connect to", host, port, cause));
-    resolve(
-        loop,
-        host,
-        port,
-        address -> {
-          ChannelFuture connecting =
-              open(loop, address, timeout, new ChannelInboundHandlerAdapter());
-          reportConnection(
-              loop, connecting, () -> onConnect.accept(connecting.channel()), reportFailure);
-        },
-        reportFailure);
+    connect(loop, HostResolver.SYSTEM, host, port, timeout, onConnect, onFailure);
+  }
+
+  static void connect(
+      NettyEventLoop loop,
+      HostResolver resolver,
+      String host,
+      int port,
+      Duration timeout,
+      Consumer<Channel> onConnect,
+      Consumer<IOException> onFailure) {
+    Dial dial =
+        new Dial(
+            loop,
+            address ->
+                open(
+                    loop, new InetSocketAddress(address, port), new ChannelInboundHandlerAdapter()),
+            onConnect,
+            cause -> onFailure.accept(describeFailure("connect to", host, port, cause)));
+    loop.execute(() -> dial.start(resolver, host, timeout));
   }
 
   /** Like {@link #connect}, through a CONNECT tunnel of the HTTP proxy at {@code proxy}. */
@@ -101,34 +108,20 @@ final class Sockets {
     String action = "connect through the proxy " + proxy.getHost() + " to";
     Consumer<Throwable> reportFailure =
         cause -> onFailure.accept(describeFailure(action, host, port, cause));
-    resolve(
-        loop,
-        proxy.getHost(),
-        proxy.getPort() < 0 ? 80 : proxy.getPort(),
-        address -> {
-          HttpProxyHandler tunnel = createTunnel(proxy, address);
-          tunnel.setConnectTimeoutMillis(timeout.toMillis());
-          ChannelFuture connecting =
-              open(loop, InetSocketAddress.createUnresolved(host, port), timeout, tunnel);
-          // A refusal is reported through the future, so Netty need not log it too.
-          ChannelHandler exceptionSink =
-              new ChannelInboundHandlerAdapter() {
-                @Override
-                public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
-              };
-          connecting.channel().pipeline().addLast(exceptionSink);
-          Runnable onOpen =
-              () -> {
-                connecting.channel().pipeline().remove(exceptionSink);
-                onConnect.accept(connecting.channel());
-              };
-          reportConnection(
-              loop,
-              connecting,
-              () -> reportConnection(loop, tunnel.connectFuture(), onOpen, reportFailure),
-              reportFailure);
-        },
-        reportFailure);
+    Dial dial =
+        new Dial(
+            loop,
+            address -> {
+              HttpProxyHandler tunnel = createTunnel(proxy, address);
+              tunnel.setConnectTimeoutMillis(timeout.toMillis());
+              ChannelFuture connecting =
+                  open(loop, InetSocketAddress.createUnresolved(host, port), tunnel);
+              connecting.channel().pipeline().addLast(new ExceptionSink());
+              return connecting;
+            },
+            channel -> awaitTunnel(loop, channel, onConnect, reportFailure),
+            reportFailure);
+    loop.execute(() -> dial.start(HostResolver.SYSTEM, proxy.getHost(), timeout));
   }
 
   /** Closes the socket at once, without TLS's close notification. */
@@ -139,7 +132,8 @@ final class Sockets {
     }
   }
 
-  private static HttpProxyHandler createTunnel(URI proxy, InetSocketAddress address) {
+  private static HttpProxyHandler createTunnel(URI proxy, InetAddress host) {
+    var address = new InetSocketAddress(host, proxy.getPort() < 0 ? 80 : proxy.getPort());
     if (proxy.getUserInfo() == null) {
       return new HttpProxyHandler(address);
     }
@@ -149,11 +143,11 @@ final class Sockets {
   }
 
   private static ChannelFuture open(
-      NettyEventLoop loop, InetSocketAddress address, Duration timeout, ChannelHandler handler) {
+      NettyEventLoop loop, InetSocketAddress address, ChannelHandler handler) {
     return new Bootstrap()
         .group(loop.getExecutor())
         .channelFactory(Sockets::createClientChannel)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()))
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0) // Dial has the timer.
         .disableResolver()
         .handler(handler)
         .connect(address);
@@ -166,42 +160,21 @@ final class Sockets {
     return channel;
   }
 
-  private static void reportConnection(
+  private static void awaitTunnel(
       NettyEventLoop loop,
-      Future<?> connecting,
-      Runnable onSuccess,
+      Channel channel,
+      Consumer<Channel> onConnect,
       Consumer<Throwable> onFailure) {
-    connecting.addListener(
+    Future<Channel> tunnel = channel.pipeline().get(HttpProxyHandler.class).connectFuture();
+    tunnel.addListener(
         result -> {
           if (result.isSuccess()) {
-            loop.runGuarded(onSuccess);
+            channel.pipeline().remove(ExceptionSink.class);
+            loop.runGuarded(() -> onConnect.accept(channel));
           } else {
             loop.execute(() -> onFailure.accept(result.cause()));
           }
         });
-  }
-
-  private static void resolve(
-      NettyEventLoop loop,
-      String host,
-      int port,
-      Consumer<InetSocketAddress> onAddress,
-      Consumer<Throwable> onFailure) {
-    Consumer<InetSocketAddress> callback =
-        address -> {
-          if (address.isUnresolved()) {
-            onFailure.accept(new UnknownHostException("unknown host"));
-          } else {
-            onAddress.accept(address);
-          }
-        };
-    if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
-      loop.execute(() -> callback.accept(new InetSocketAddress(host, port)));
-    } else {
-      InetSocketAddress[] address = new InetSocketAddress[1];
-      loop.runBlocking(
-          () -> address[0] = new InetSocketAddress(host, port), () -> callback.accept(address[0]));
-    }
   }
 
   private static IOException describeFailure(
@@ -212,5 +185,11 @@ final class Sockets {
             .replaceAll(
                 "^\\w+\\(\\.\\.\\) failed[^:]*: |^http, .*, (?=status)|: \\S*/\\S+:\\d+$", "");
     return new IOException("cannot " + action + " " + host + ":" + port + ": " + reason, cause);
+  }
+
+  /** A proxy's refusal is reported through a future, so Netty need not log it too. */
+  private static final class ExceptionSink extends ChannelInboundHandlerAdapter {
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {}
   }
 }

@@ -12,6 +12,9 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
  */
 final class TcpOptions {
   private static final int IPPROTO_TCP = 6;
+  private static final int ETHERNET_SEGMENT_BYTES = 1_460;
+  private static final ChannelOption<Integer> TCP_MAXSEG =
+      new IntegerUnixChannelOption("nereid.TCP_MAXSEG", IPPROTO_TCP, 2);
   private static final ChannelOption<Integer> TCP_CORK =
       new IntegerUnixChannelOption("nereid.TCP_CORK", IPPROTO_TCP, 3);
   private static final ChannelOption<Integer> TCP_QUICKACK =
@@ -38,6 +41,16 @@ final class TcpOptions {
   /** Holds back further writes, so that they share a packet with the FIN of a close. */
   static void cork(Channel channel) {
     setOption(channel, TCP_CORK, 1);
+  }
+
+  /** Returns the payload of a full packet, or Ethernet's where the system does not tell. */
+  static int getSegmentBytes(Channel channel) {
+    try {
+      Integer size = channel.isOpen() ? channel.config().getOption(TCP_MAXSEG) : null;
+      return size == null ? ETHERNET_SEGMENT_BYTES : size;
+    } catch (ChannelException unsupported) {
+      return ETHERNET_SEGMENT_BYTES;
+    }
   }
 
   private static void setOption(Channel channel, ChannelOption<Integer> option, int value) {

@@ -24,6 +24,8 @@ public enum HealthCheck {
   LOG_BLOCKED(false),
   /** A peer has another network id, or no protocol version in common. */
   PEER_INCOMPATIBLE(false),
+  /** New connections to a peer work and then stall, as on a route that drops large packets. */
+  PEER_STALLING(false),
   /** A leader's blocks are not released, so no payment becomes final. */
   RELEASE_STALLED(false),
   /** A transfer has been pending for longer than a healthy link needs. */

@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
@@ -25,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -43,6 +45,10 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private final int maxInboundHandshakes;
   private final SslContext serverContext;
   private final SslContext clientContext;
+
+  /** A certificate identifies a peer, so its last addresses are safe to use while DNS fails. */
+  private final HostResolver resolver = new HostResolver(InetAddress::getAllByName, true);
+
   private final Map<NodeId, Peer> peers = new HashMap<>();
   private final LinkedHashSet<PeerConnection> inboundHandshakes = new LinkedHashSet<>();
   private Map<NodeId, Topology.Node> addresses;
@@ -167,13 +173,16 @@ public final class NettyNetwork extends MultiplexedNetwork {
         "Peers with a responsive connection.",
         () -> peers.values().stream().filter(peer -> peer.isConnected(loop.nanoTime())).count());
     metrics.registerHealthCheck(
-        HealthCheck.PEER_INCOMPATIBLE,
-        () ->
-            peers.values().stream()
-                .map(peer -> peer.findIncompatibility(loop.nanoTime()))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null));
+        HealthCheck.PEER_INCOMPATIBLE, () -> findProblem(Peer::findIncompatibility));
+    metrics.registerHealthCheck(HealthCheck.PEER_STALLING, () -> findProblem(Peer::findStalls));
+  }
+
+  private @Nullable String findProblem(BiFunction<Peer, Long, @Nullable String> check) {
+    return peers.values().stream()
+        .map(peer -> check.apply(peer, loop.nanoTime()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
@@ -236,7 +245,8 @@ public final class NettyNetwork extends MultiplexedNetwork {
       NodeId node, Duration timeout, Consumer<Channel> onConnect, Consumer<IOException> onFailure) {
     Topology.Node address = addresses.get(node);
     if (address != null) {
-      Sockets.connect(loop, address.host(), address.peerPort(), timeout, onConnect, onFailure);
+      Sockets.connect(
+          loop, resolver, address.host(), address.peerPort(), timeout, onConnect, onFailure);
     }
   }
 

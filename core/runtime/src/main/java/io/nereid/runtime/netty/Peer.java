@@ -1,6 +1,7 @@
 package io.nereid.runtime.netty;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.net.MultiplexedNetwork.Route;
 import io.nereid.runtime.net.NodeId;
 import io.netty.channel.Channel;
 import java.security.cert.X509Certificate;
@@ -39,6 +40,18 @@ final class Peer implements PeerConnection.Listener {
   /** Attempts overlap at this interval, so a lost handshake does not delay the next one. */
   private static final Duration ATTEMPT_INTERVAL = Duration.ofSeconds(1);
 
+  /** Below the idle timeout of firewalls and NATs (journal/peer-routes.md). */
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** No node subscribes to it. */
+  private static final int PROBE_TOPIC_ID = 60;
+
+  /** A route that drops every probe stalls a new connection within this time. */
+  private static final long MAX_STALL_INTERVAL_NANOS = Duration.ofSeconds(12).toNanos();
+
+  /** One or two stalls in a row also follow a short partition. */
+  private static final int MIN_REPORTED_STALLS = 3;
+
   private final NettyNetwork network;
   private final NettyEventLoop loop;
   private final NodeId node;
@@ -47,6 +60,9 @@ final class Peer implements PeerConnection.Listener {
   private final List<PeerConnection> handshakes = new ArrayList<>();
   private long waitingBytes;
   private long nextAttemptTime;
+  private long nextProbeTime;
+  private int stallCount;
+  private long lastStallTime;
 
   /** A second process that has connected, until a dial shows which one has the address; or 0. */
   private long candidateId;
@@ -105,7 +121,25 @@ final class Peer implements PeerConnection.Listener {
     if (redundant != null && !redundant.equals(getActiveConnection()) && redundant.isIdle(now)) {
       redundant.close();
     }
+    sendProbeIfDue(now);
     dialIfNeeded(now);
+  }
+
+  /** Keeps the route in use, so that a dead connection is replaced before a message needs it. */
+  private void sendProbeIfDue(long now) {
+    PeerConnection connection = getActiveConnection();
+    if (connection != null && now - nextProbeTime >= 0 && !connection.isUnresponsive(now)) {
+      nextProbeTime = now + PROBE_INTERVAL_NANOS;
+      connection.sendProbe(FrameHeader.of(new Route(network.getLocalNode(), node, PROBE_TOPIC_ID)));
+    }
+  }
+
+  /** Returns a description if connections keep stalling although handshakes succeed. */
+  @Nullable String findStalls(long now) {
+    return stallCount < MIN_REPORTED_STALLS || now - lastStallTime > MAX_STALL_INTERVAL_NANOS
+        ? null
+        : "%d connections in a row with %s stalled after their handshake. The route may drop large packets"
+            .formatted(stallCount, node);
   }
 
   boolean isConnected(long now) {
@@ -130,6 +164,7 @@ final class Peer implements PeerConnection.Listener {
       connection.close();
       return;
     }
+    countStall();
     if (inbound != null) {
       inbound.close();
     }
@@ -212,6 +247,7 @@ final class Peer implements PeerConnection.Listener {
       return;
     }
     handshakes.forEach(PeerConnection::close);
+    countStall();
     if (outbound != null) {
       outbound.close();
     }
@@ -240,9 +276,19 @@ final class Peer implements PeerConnection.Listener {
     scheduleAttempt(connection.wasRejected() ? ATTEMPT_INTERVAL : REFUSED_RETRY_DELAY);
   }
 
+  /** Runs before a new connection replaces the active one. */
+  private void countStall() {
+    long now = loop.nanoTime();
+    if (getActiveConnection() != null && !isConnected(now)) {
+      stallCount = now - lastStallTime > MAX_STALL_INTERVAL_NANOS ? 1 : stallCount + 1;
+      lastStallTime = now;
+    }
+  }
+
   private void onConnected() {
     long now = loop.nanoTime();
     closeConnectionsIf(connection -> connection.isUnresponsive(now));
+    nextProbeTime = now + PROBE_INTERVAL_NANOS;
     List<Message> messages = List.copyOf(waitingMessages);
     waitingMessages.clear();
     waitingBytes = 0;

@@ -42,6 +42,9 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   private static final int WRITE_BUFFER_BYTES = 16 << 10;
 
+  /** A jumbo frame. Only loopback and virtual links have larger packets. */
+  private static final int MAX_PROBE_BYTES = 9_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final long HEARTBEAT_DELAY_NANOS = Duration.ofMillis(400).toNanos();
   private static final long UNRESPONSIVE_AFTER_NANOS = Duration.ofMillis(1200).toNanos();
@@ -85,16 +88,29 @@ final class PeerConnection extends ByteToMessageDecoder {
 
   /** Returns false, and drops the message, if the queue is full. */
   boolean send(FrameHeader header, byte[] payload) {
-    if (!awaitsReply) {
-      awaitsReply = true;
-      awaitsReplySince = loop.nanoTime();
-    }
+    expectReply();
     if (!channel.isWritable()) {
       return false;
     }
     int length = FrameHeader.BYTES + payload.length;
     header.writeTo(reserveFrame(length)).writeBytes(payload);
     return true;
+  }
+
+  /** Sends a frame that fills a packet, which a route with too small an MTU may drop. */
+  void sendProbe(FrameHeader header) {
+    expectReply();
+    if (channel.isWritable()) {
+      int size = Math.min(TcpOptions.getSegmentBytes(channel), MAX_PROBE_BYTES);
+      header.writeTo(reserveFrame(FrameHeader.BYTES + size)).writeZero(size);
+    }
+  }
+
+  private void expectReply() {
+    if (!awaitsReply) {
+      awaitsReply = true;
+      awaitsReplySince = loop.nanoTime();
+    }
   }
 
   long getQueuedBytes() {

@@ -18,6 +18,7 @@ final class BlackholeProxy implements AutoCloseable {
   private final List<Socket> sockets = Collections.synchronizedList(new ArrayList<>());
   private final Set<Socket> silenced = ConcurrentHashMap.newKeySet();
   private volatile boolean isPartitioned;
+  private volatile int maxPacketBytes = Integer.MAX_VALUE;
 
   BlackholeProxy(int targetPort) throws IOException {
     runUntilClosed(
@@ -45,11 +46,23 @@ final class BlackholeProxy implements AutoCloseable {
     isPartitioned = partitioned;
   }
 
+  /** Silences the present connections, as a firewall does that has forgotten their flows. */
+  void forgetConnections() {
+    silenced.addAll(List.copyOf(sockets));
+  }
+
+  /** A longer write to the target is lost, and so is all that follows in its direction. */
+  void setMaxPacketBytes(int byteCount) {
+    maxPacketBytes = byteCount;
+  }
+
   private Void forward(Socket source, Socket destination) throws IOException {
     byte[] buffer = new byte[8192];
     for (int count; (count = source.getInputStream().read(buffer)) > 0; ) {
       if (isPartitioned) {
         silenced.addAll(List.of(source, destination));
+      } else if (count > maxPacketBytes && source.getLocalPort() == getPort()) {
+        silenced.add(source);
       } else if (!silenced.contains(source)) {
         destination.getOutputStream().write(buffer, 0, count);
       }

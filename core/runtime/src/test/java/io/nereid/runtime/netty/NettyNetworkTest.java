@@ -218,6 +218,44 @@ class NettyNetworkTest {
     }
   }
 
+  @Test
+  void replacesAnIdleConnectionThatAFirewallHasForgotten() throws Exception {
+    try (BlackholeProxy proxy = new BlackholeProxy(second.port)) {
+      first.setPeer(SECOND, proxy.getPort());
+      connect();
+      Thread.sleep(1_000); // The last message has had its heartbeat.
+      long handshakeCount = first.getMetric("handshakes_total");
+
+      proxy.forgetConnections();
+
+      waitUntil(() -> first.getMetric("handshakes_total") > handshakeCount);
+      waitUntil(() -> first.getMetric("connected_peers") == 1);
+      second.sendRepeatedly(FIRST, PAYLOAD);
+      assertThat(takeNext(first.inbox).sender).isEqualTo(SECOND);
+      assertThat(first.readFailures()).isEqualTo("[]");
+    }
+  }
+
+  @Test
+  void reportsARouteThatDropsLargePacketsAlthoughEveryMessageIsSmall() throws Exception {
+    try (BlackholeProxy proxy = new BlackholeProxy(second.port)) {
+      proxy.setMaxPacketBytes(4_000);
+      first.setPeer(SECOND, proxy.getPort());
+      second.setPeer(FIRST, 1);
+      connect();
+
+      for (int count = 2; count <= 3; count++) {
+        int expectedCount = count;
+        waitUntil(() -> proxy.getConnectionCount() >= expectedCount);
+      }
+      waitUntil(() -> first.readFailures().contains("peer_stalling"));
+      assertThat(first.readFailures()).contains(SECOND.toString(), "large packets");
+
+      proxy.setMaxPacketBytes(Integer.MAX_VALUE);
+      waitUntil(() -> first.readFailures().equals("[]"));
+    }
+  }
+
   /**
    * {@code second} prefers its own connection, which is not overdue yet when the peer's arrives.
    */

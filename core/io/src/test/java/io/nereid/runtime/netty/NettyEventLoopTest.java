@@ -1,6 +1,6 @@
 package io.nereid.runtime.netty;
 
-import static io.nereid.runtime.netty.NettyFixture.takeNext;
+import static io.nereid.runtime.netty.LoopFixture.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.Cancellable;
@@ -16,8 +16,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class NettyEventLoopTest {
-  @AutoClose private final NettyFixture fixture = new NettyFixture();
-  private final NettyEventLoop loop = fixture.startLoop();
+  @AutoClose private final LoopFixture fixture = new LoopFixture();
+  private final NettyEventLoop loop = fixture.loop;
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 
   @Test

@@ -37,8 +37,8 @@ class SocketsTest {
     AtomicInteger acceptedCount = new AtomicInteger();
     AtomicInteger closedCount = new AtomicInteger();
     CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
-    try (NettyFixture fixture = new NettyFixture()) {
-      NettyEventLoop loop = fixture.startLoop();
+    try (LoopFixture fixture = new LoopFixture()) {
+      NettyEventLoop loop = fixture.loop;
       ChannelFutureListener onClosed =
           _ -> {
             closedCount.incrementAndGet();
@@ -47,7 +47,7 @@ class SocketsTest {
       SocketAddress address =
           Sockets.listen(
                   loop,
-                  NettyFixture.ANY_PORT,
+                  LoopFixture.ANY_PORT,
                   channel -> {
                     var _ = channel.closeFuture().addListener(onClosed);
                     acceptedCount.incrementAndGet();
@@ -56,11 +56,11 @@ class SocketsTest {
       while (clients.size() < 1_000) {
         clients.add(openSocket(address));
       }
-      NettyFixture.waitUntil(() -> acceptedCount.get() == clients.size());
+      LoopFixture.waitUntil(() -> acceptedCount.get() == clients.size());
 
       loop.runAndWait(() -> clients.forEach(SocketsTest::closeSocket));
 
-      NettyFixture.waitUntil(() -> closedCount.get() == clients.size());
+      LoopFixture.waitUntil(() -> closedCount.get() == clients.size());
       assertThat(firstBatchSize.join()).isLessThanOrEqualTo(512);
     }
   }
@@ -78,8 +78,8 @@ class SocketsTest {
     List<Socket> clients = new ArrayList<>();
     CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
     AtomicInteger acceptedCount = new AtomicInteger();
-    try (NettyFixture fixture = new NettyFixture()) {
-      NettyEventLoop loop = fixture.startLoop();
+    try (LoopFixture fixture = new LoopFixture()) {
+      NettyEventLoop loop = fixture.loop;
       Acceptor.Target target =
           new Acceptor.Target(
               loop,
@@ -89,7 +89,7 @@ class SocketsTest {
               },
               () -> isBacklogged);
       SocketAddress address =
-          Sockets.listen(loop, NettyFixture.ANY_PORT, CLIENT_COUNT, () -> target).localAddress();
+          Sockets.listen(loop, LoopFixture.ANY_PORT, CLIENT_COUNT, () -> target).localAddress();
 
       // The loop accepts nothing while it runs this task.
       loop.runAndWait(
@@ -99,7 +99,7 @@ class SocketsTest {
             }
           });
 
-      NettyFixture.waitUntil(() -> acceptedCount.get() == CLIENT_COUNT);
+      LoopFixture.waitUntil(() -> acceptedCount.get() == CLIENT_COUNT);
       return firstBatchSize.join();
     } finally {
       for (Socket client : clients) {
