@@ -6,6 +6,7 @@ import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.SimulatedDrive;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,46 @@ class SnapshotTest extends RunningGroupFixture {
     simulation.runUntil(() -> group.isCaughtUp(follower), ReplicaGroup.TIMEOUT);
     assertThat(getMetric(leader, "snapshots_total")).isGreaterThan(initialSnapshotCount + 1);
     assertThat(group.getReplica(follower).restoreCount).isEqualTo(1);
+  }
+
+  /** On a slow link, the leader's later messages wait behind each reply. */
+  @Test
+  void requestsEachChunkOnceOnASlowLink() {
+    startGroup(1, new SnapshotPolicy(100, 1 << 20));
+    group.snapshotPaddingBytes = 6 << 20;
+    group.waitForProgress(300);
+    group.stopLoad();
+    Duration delay = Duration.ofSeconds(3);
+    NetworkConditions slowLink = NetworkConditions.RELIABLE.withDelay(delay, delay);
+    network.addMessageObserver(
+        sent -> {
+          if (sent.destination().equals(follower.getNodeId())) {
+            boolean isLarge = ReplicaGroup.decode(sent) instanceof Message.ChunkReply;
+            network.setConditions(
+                leader, follower, isLarge ? slowLink : NetworkConditions.RELIABLE);
+          }
+        });
+    List<Message.ChunkRequest> requests = recordMessages(Message.ChunkRequest.class);
+
+    replaceDisk(follower);
+    simulation.runUntil(() -> group.isCaughtUp(follower), ReplicaGroup.TIMEOUT);
+
+    assertThat(requests).hasSizeGreaterThan(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void repeatsARequestWhoseReplyIsLost() {
+    startGroup(1, new SnapshotPolicy(100, 1 << 20));
+    group.waitForProgress(2000);
+    group.stopLoad();
+    List<Message.ChunkRequest> requests = recordMessages(Message.ChunkRequest.class);
+    network.dropMessages(
+        sent -> ReplicaGroup.decode(sent) instanceof Message.ChunkReply && requests.size() < 3);
+
+    replaceDisk(follower);
+    simulation.runUntil(() -> group.isCaughtUp(follower), Duration.ofSeconds(5));
+
+    assertThat(requests).hasSize(3);
   }
 
   @ParameterizedTest
