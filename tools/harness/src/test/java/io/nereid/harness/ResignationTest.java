@@ -60,6 +60,55 @@ class ResignationTest extends ZoneFixture {
     assertThat(readTerm()).isEqualTo(term);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneOfTwoLeadersWithoutARouteHandsOverAndStaysAway(boolean isOneWay) {
+    Host otherLeader = waitForLeader(1);
+    simulation.runFor(Duration.ofSeconds(3));
+    long term = readTerm();
+    network.partitionOneWay(List.of(otherLeader), List.of(leader));
+    if (!isOneWay) {
+      network.partitionOneWay(List.of(leader), List.of(otherLeader));
+    }
+
+    simulation.runFor(Duration.ofSeconds(isOneWay ? 9 : 7));
+
+    Host successor = waitForLeader(1);
+    assertThat(successor).isNotSameAs(otherLeader);
+    simulation.runFor(Duration.ofSeconds(2));
+    pay(alice, carol, 5);
+    simulation.runFor(Duration.ofSeconds(70));
+    assertThat(waitForLeader(1)).isSameAs(successor);
+    assertThat(readTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderThatAloneLosesAnotherGroupHandsOver() {
+    simulation.runFor(Duration.ofSeconds(3));
+    network.partition(List.of(leader), cluster.listReplicas(1));
+    simulation.runFor(Duration.ofSeconds(7));
+    assertThat(waitForLeader(0)).isNotSameAs(leader);
+    simulation.runFor(Duration.ofSeconds(2));
+    pay(alice, carol, 5);
+  }
+
+  @Test
+  void outagesOfAnotherGroupAndOfARouteToAFollowerCauseNoElection() {
+    long term = readTerm();
+    List<Host> otherGroup = cluster.listReplicas(1);
+    for (int millis = 1_000; millis < 14_000; millis += 1_730) {
+      network.partition(replicas, otherGroup);
+      simulation.runFor(Duration.ofMillis(millis));
+      network.heal();
+      simulation.runFor(Duration.ofSeconds(4));
+    }
+    Host otherLeader = waitForLeader(1);
+    network.partition(
+        List.of(leader), otherGroup.stream().filter(it -> it != otherLeader).toList());
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(readTerm()).isEqualTo(term);
+  }
+
   private long readTerm() {
     return leader.getMetrics().getValue("nereid_raft_term");
   }

@@ -43,7 +43,8 @@ class JobExecutorTest {
 
   @Test
   void namesAFailedTestAndItsLogWhateverItsClassIsCalled() throws IOException {
-    addTestClass("Checks", "@Test void passes() {}\n@Test void fails() { Assertions.fail(\"why\"); }");
+    addTestClass(
+        "Checks", "@Test void passes() {}\n@Test void fails() { Assertions.fail(\"why\"); }");
     addTestClass("EmptyTest", "");
 
     Summary summary = new Summary(runJavaJobs(""));
@@ -94,7 +95,8 @@ class JobExecutorTest {
   }
 
   private void addTestClass(String name, String body) throws IOException {
-    Path file = Files.createDirectories(root.resolve("module/src/test/java")).resolve(name + ".java");
+    Path file =
+        Files.createDirectories(root.resolve("module/src/test/java")).resolve(name + ".java");
     Files.writeString(
         file,
         """

@@ -10,19 +10,26 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges heartbeats with the replicas of all other groups. Only leaders use those routes, so a
  * follower's broken one would otherwise show only once it leads. Owned by the event loop.
  */
 public final class RouteMonitor {
-  /** An earlier release drops the topic, and sends none. */
+  /** A route counts as working for this long after a heartbeat, which tolerates one loss. */
+  public static final Duration ROUTE_TIMEOUT = Duration.ofMillis(2_500);
+
   private static final Topic<Heartbeat> TOPIC = Topic.of(51, Heartbeat.class);
-
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final long SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration SILENCE = Duration.ofSeconds(5);
 
-  private record Heartbeat() {}
+  /** Long enough for the other end of a broken route to hand over. */
+  private static final Duration PRECEDENCE_DELAY = Duration.ofSeconds(4);
+
+  /** {@code isReachedLeader} means that the sender leads its group, and hears the receiver. */
+  private record Heartbeat(boolean isReachedLeader) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -30,7 +37,10 @@ public final class RouteMonitor {
   private final List<NodeId> peers;
   private final Map<NodeId, Long> heardNanos = new HashMap<>();
 
-  /** Starts the heartbeats. {@code env} is that of the group's first zone. */
+  /** By the first zone of each other group. */
+  private final Map<Integer, Long> leaderHeardNanos = new HashMap<>();
+
+  /** {@code env} is that of the group's first zone. */
   public RouteMonitor(Environment env, Topology topology) {
     this.loop = env.loop();
     this.network = env.network();
@@ -40,17 +50,21 @@ public final class RouteMonitor {
             .filter(node -> node.role() == NodeId.Role.ZONE)
             .filter(node -> node.zone() != network.getLocalNode().zone())
             .toList();
-    network.subscribe(TOPIC, (sender, _) -> receiveHeartbeat(sender));
+    network.subscribe(TOPIC, this::receiveHeartbeat);
+  }
+
+  public void startHeartbeats(BooleanSupplier isLeader) {
     if (!peers.isEmpty()) {
-      loop.execute(this::sendHeartbeats);
-      loop.scheduleRepeating(PERIOD, this::sendHeartbeats);
+      Runnable task = () -> sendHeartbeats(isLeader.getAsBoolean());
+      loop.execute(task);
+      loop.scheduleRepeating(PERIOD, task);
     }
   }
 
   /** Returns the other groups' replicas that sent nothing for 5 s, in each of their zones. */
   public List<NodeId> listSilentReplicas() {
     return peers.stream()
-        .filter(this::isSilent)
+        .filter(peer -> !isRecent(heardNanos.get(peer), SILENCE))
         .flatMap(
             peer ->
                 topology.getGroup(peer.zone()).stream()
@@ -58,16 +72,41 @@ public final class RouteMonitor {
         .toList();
   }
 
-  private boolean isSilent(NodeId peer) {
-    Long nanos = heardNanos.get(peer);
-    return nanos == null || loop.nanoTime() - nanos > SILENCE_NANOS;
+  /**
+   * Counts the other groups whose leader has had a route to and from this replica within {@code
+   * timeout}. If both leaders on a broken route handed over, they could swap servers and still be
+   * cut off. So the lower group's leader waits longer, if it hears a replica that could take over.
+   */
+  public int countReachableLeaders(Duration timeout, boolean isLeader) {
+    int count = 0;
+    for (Map.Entry<Integer, Long> group : leaderHeardNanos.entrySet()) {
+      boolean hasPrecedence =
+          isLeader
+              && network.getLocalNode().zone() < group.getKey()
+              && NodeId.listReplicas(group.getKey()).stream().anyMatch(this::isHeard);
+      if (isRecent(group.getValue(), hasPrecedence ? timeout.plus(PRECEDENCE_DELAY) : timeout)) {
+        count++;
+      }
+    }
+    return count;
   }
 
-  private void sendHeartbeats() {
-    peers.forEach(peer -> network.send(peer, TOPIC, new Heartbeat()));
+  private boolean isHeard(NodeId peer) {
+    return isRecent(heardNanos.get(peer), ROUTE_TIMEOUT);
   }
 
-  private void receiveHeartbeat(NodeId sender) {
+  private boolean isRecent(@Nullable Long nanos, Duration timeout) {
+    return nanos != null && loop.nanoTime() - nanos <= timeout.toNanos();
+  }
+
+  private void sendHeartbeats(boolean isLeader) {
+    peers.forEach(peer -> network.send(peer, TOPIC, new Heartbeat(isLeader && isHeard(peer))));
+  }
+
+  private void receiveHeartbeat(NodeId sender, Heartbeat heartbeat) {
     heardNanos.put(sender, loop.nanoTime());
+    if (heartbeat.isReachedLeader() && sender.role() == NodeId.Role.ZONE) {
+      leaderHeardNanos.put(sender.zone(), loop.nanoTime());
+    }
   }
 }

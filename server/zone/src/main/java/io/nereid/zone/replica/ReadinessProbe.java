@@ -3,14 +3,16 @@ package io.nereid.zone.replica;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.zone.leader.Leader;
+import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Counts, every second, the zones that this replica could lead: it holds their keys, and reaches
- * two of their watchtowers and the ledger. A leader hands over to a follower that counts more.
+ * Rates, every second, how well this replica could lead. A leader hands over to a follower with a
+ * higher rating. First counts the number of zones whose key it holds, and two of whose watchtowers
+ * it reaches besides the ledger. Its routes to other leaders break a tie.
  */
 public final class ReadinessProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -18,7 +20,13 @@ public final class ReadinessProbe {
   /** Two failed queries, so that one lost message costs no election. */
   private static final long RESIGN_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** In an outage that all replicas share, the followers' ratings must fall first. */
+  private static final Duration LEADER_ROUTE_TIMEOUT = RouteMonitor.ROUTE_TIMEOUT.multipliedBy(2);
+
+  private static final int ROUTE_SCORE_BITS = 20;
+
   private final GroupContext group;
+  private final RouteMonitor routes;
   private final EventLoop loop;
   private final Supplier<GroupReplica> currentReplica;
   private final List<ZoneProbe> probes;
@@ -27,6 +35,7 @@ public final class ReadinessProbe {
 
   private ReadinessProbe(GroupContext group, Supplier<GroupReplica> currentReplica) {
     this.group = group;
+    this.routes = group.zones().getFirst().routes();
     this.loop = group.env().loop();
     this.currentReplica = currentReplica;
     ledgerTimeoutNanos = PERIOD.plusMillis(2L * group.genesis().blockIntervalMillis()).toNanos();
@@ -38,6 +47,7 @@ public final class ReadinessProbe {
   public static void start(GroupContext group, Supplier<GroupReplica> currentReplica) {
     ReadinessProbe probe = new ReadinessProbe(group, currentReplica);
     group.ledger().followHead(_ -> probe.lastHeadNanos = probe.loop.nanoTime());
+    probe.routes.startHeartbeats(() -> probe.isLeader(currentReplica.get()));
     probe.loop.scheduleRepeating(PERIOD, probe::queryWatchtowers);
   }
 
@@ -48,15 +58,28 @@ public final class ReadinessProbe {
       probe.queryWatchtowers(
           () -> {
             if (--remainingCount[0] == 0 && replica.getLog().isCaughtUp()) {
-              replica.getLog().reportReadiness(countReadyZones(replica));
+              replica.getLog().reportReadiness(computeReadiness(replica));
             }
           });
     }
   }
 
+  private boolean isLeader(GroupReplica replica) {
+    return group.env().network().getLocalNode().equals(replica.getLog().getLeader());
+  }
+
+  private int computeReadiness(GroupReplica replica) {
+    int zoneCount = countReadyZones(replica);
+    return zoneCount == 0 ? 0 : zoneCount << ROUTE_SCORE_BITS | scoreRoutes(isLeader(replica));
+  }
+
+  private int scoreRoutes(boolean isLeader) {
+    Duration timeout = isLeader ? LEADER_ROUTE_TIMEOUT : RouteMonitor.ROUTE_TIMEOUT;
+    return routes.countReachableLeaders(timeout, isLeader);
+  }
+
   private int countReadyZones(GroupReplica replica) {
-    boolean isLeader = group.env().network().getLocalNode().equals(replica.getLog().getLeader());
-    long graceNanos = isLeader ? RESIGN_TIMEOUT_NANOS : 0;
+    long graceNanos = isLeader(replica) ? RESIGN_TIMEOUT_NANOS : 0;
     // A conflict in one zone's chain does not disqualify this replica from leading the others.
     boolean isDisqualified =
         replica.getLog().isDivergent()
