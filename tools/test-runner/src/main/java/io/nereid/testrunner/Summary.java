@@ -3,15 +3,14 @@ package io.nereid.testrunner;
 import io.nereid.testrunner.TestResult.Status;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The verdict on a whole run. */
 final class Summary {
   private static final int MAX_REASON_LENGTH = 200;
 
-  private final List<String> skippedLines = new ArrayList<>();
   private final List<String> failureLines = new ArrayList<>();
   private int passedCount;
+  private int skippedCount;
 
   Summary(List<JobResult> results) {
     List<String> reportedIds =
@@ -25,7 +24,7 @@ final class Summary {
       for (TestResult test : result.tests()) {
         switch (test.status()) {
           case PASSED -> passedCount++;
-          case SKIPPED -> skippedLines.add("Skipped " + test.name() + ": " + truncateReason(test));
+          case SKIPPED -> skippedCount++;
           case FAILED -> addFailure(result.job(), test.name(), truncateReason(test));
           case IN_OTHER_SHARD -> {
             // The ids of a test factory's tests extend its own.
@@ -45,8 +44,12 @@ final class Summary {
   }
 
   List<String> formatLines() {
-    String totals = passedCount + " passed, " + failureLines.size() + " failed";
-    return Stream.of(skippedLines, failureLines, List.of(totals)).flatMap(List::stream).toList();
+    List<String> lines = new ArrayList<>(failureLines);
+    if (skippedCount > 0) {
+      lines.add(skippedCount + " tests are expected failures, or their assumptions do not hold.");
+    }
+    lines.add(passedCount + " passed, " + failureLines.size() + " failed");
+    return lines;
   }
 
   private void addFailure(Job job, String testName, String reason) {

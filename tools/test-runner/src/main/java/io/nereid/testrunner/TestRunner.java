@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
 /** Runs the tests of a finished build in the working directory. The arguments select tests. */
 public final class TestRunner {
   private static final int MAX_PRINTED_LOG_COUNT = 5;
-  private static final int PRINTED_LINE_COUNT = 60;
+  private static final int PRINTED_LINE_COUNT = 40;
+  private static final int MAX_LINE_LENGTH = 240;
 
   private TestRunner() {}
 
@@ -100,6 +101,7 @@ public final class TestRunner {
       System.out.println("\nThe end of " + logFile + ":");
       lines.stream()
           .skip(Math.max(lines.size() - PRINTED_LINE_COUNT, 0))
+          .map(line -> line.substring(0, Math.min(line.length(), MAX_LINE_LENGTH)))
           .forEach(System.out::println);
     }
   }
