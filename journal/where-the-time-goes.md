@@ -34,3 +34,7 @@ Nine zone servers, 3 watchtowers and 16 gateway machines had 4 cores each, and 1
 - At 30,000 a second, retries turned 6,000 history reads a second into 16,500 dropped ones.
 - The last payments were the busiest merchants'. The server that led their zone had a mean of 150 ms against 68 to 92, and answered `overloaded` 82 times a second.
 - A leader's collector paused for 12 to 18 ms about once a second, and each zone's title tree took 6.2 ms of its loop every 2 s.
+
+## The question for the next runs
+
+Does the group pipeline hold 30,000 a second, and which stage or machine stands between it and the limit? One 32-core machine cannot answer that: the load needs about 60 cores, and loopback has neither the cost of a packet nor a round trip.

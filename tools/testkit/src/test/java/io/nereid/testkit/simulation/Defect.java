@@ -107,7 +107,7 @@ enum Defect {
           List.of(
               new CodePatch(
                   ZONE + "leader.ReadBarrier",
-                  "finishRound",
+                  "startReads",
                   "confirmChain",
                   Defect::acceptZeroAtOnce));
       case NO_ACKNOWLEDGEMENT ->
