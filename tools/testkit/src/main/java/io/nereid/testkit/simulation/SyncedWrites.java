@@ -1,10 +1,14 @@
 package io.nereid.testkit.simulation;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Signature;
 import io.nereid.simulator.Host;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -14,10 +18,12 @@ import java.util.Objects;
 
 /**
  * Everything that the servers' disks have made durable. A search for a signature in it relies on no
- * acknowledgement and no storage format.
+ * acknowledgement, and on no storage format but Zstandard frames.
  */
 final class SyncedWrites {
   static final int QUORUM = 2;
+
+  private static final String FRAME_MAGIC = decodeLatin1(Bytes.parse("28b52ffd").array());
 
   private final Map<Host, List<String>> writesByHost = new HashMap<>();
 
@@ -25,7 +31,7 @@ final class SyncedWrites {
     for (Host server : servers) {
       List<String> writes = new ArrayList<>();
       writesByHost.put(server, writes);
-      server.getDrive().addSyncObserver(bytes -> writes.add(decodeLatin1(bytes.array())));
+      server.getDrive().addSyncObserver(bytes -> addWrite(writes, bytes.array()));
     }
   }
 
@@ -50,6 +56,23 @@ final class SyncedWrites {
       }
     }
     return copyCount;
+  }
+
+  /** Adds {@code bytes}, and the content of each whole compressed frame in them. */
+  private static void addWrite(List<String> writes, byte[] bytes) {
+    String text = decodeLatin1(bytes);
+    writes.add(text);
+    for (int start = text.indexOf(FRAME_MAGIC);
+        start >= 0;
+        start = text.indexOf(FRAME_MAGIC, start + 1)) {
+      try {
+        writes.add(
+            decodeLatin1(Zstd.decompressFrame(Arrays.copyOfRange(bytes, start, bytes.length))));
+      } catch (
+          ZstdException
+              _) { // A torn frame, or random bytes that start like one, holds no signature.
+      }
+    }
   }
 
   /** One character a byte, so that the JDK's vectorized {@code String.contains} does the search. */
