@@ -77,7 +77,7 @@ final class DrainWatchtowerCommand implements Callable<Integer> {
           new WatchtowerDrain(
               deployment,
               client::assessNetwork,
-              new RestartShellCommand(shellCommand, deployment, output)::restartProcess,
+              NodeShellCommand.ofRestart(shellCommand, deployment, output)::runFor,
               timeout);
       if (!isResumed) {
         moves.forEach(drain::checkPreconditions);

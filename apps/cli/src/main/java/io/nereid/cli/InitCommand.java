@@ -108,7 +108,10 @@ final class InitCommand implements Callable<Integer> {
   }
 
   /** {@code nereid init upgrade}. */
-  @Command(name = "upgrade", description = "Adds the files that an earlier release did not write.")
+  @Command(
+      name = "upgrade",
+      description =
+          "Adds the files that an earlier release did not write, and renews each unedited jvm.options.")
   static final class Upgrade implements Callable<Integer> {
     @Mixin Output output;
     @Mixin Target target;

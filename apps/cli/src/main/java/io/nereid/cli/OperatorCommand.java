@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operator",
     description =
-        "Funds channels, tops up bonds, adds or rebuilds zones, rotates keys and adds, moves, restarts or replaces nodes.",
+        "Funds channels, tops up bonds, adds or rebuilds zones, rotates keys and adds, moves, restarts, upgrades or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       FundCommand.class,
@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       ReplaceNodeCommand.class,
       SetSitesCommand.class,
       RestartCommand.class,
+      UpgradeCommand.class,
       GrantSupportCommand.class,
       RevokeSupportCommand.class,
       DeclareLostCommand.class

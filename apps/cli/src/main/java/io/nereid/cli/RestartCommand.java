@@ -31,7 +31,7 @@ final class RestartCommand implements Callable<Integer> {
   @Option(
       names = "--command",
       paramLabel = "SHELL_COMMAND",
-      defaultValue = "ssh \"$NODE_HOST\" sudo systemctl restart \"nereid@$NODE\"",
+      defaultValue = NodeShellCommand.DEFAULT_RESTART,
       description = "Restarts the node NODE on NODE_HOST. Default: ${DEFAULT-VALUE}")
   String shellCommand;
 
@@ -62,7 +62,7 @@ final class RestartCommand implements Callable<Integer> {
       if (options.isDryRun) {
         return options.printPlan(output, "restart " + restart.planRestarts(processes));
       }
-      RestartShellCommand command = new RestartShellCommand(shellCommand, deployment, output);
+      NodeShellCommand command = NodeShellCommand.ofRestart(shellCommand, deployment, output);
       List<String> remaining = new ArrayList<>(processes);
       List<String> restarted;
       try {
@@ -70,7 +70,7 @@ final class RestartCommand implements Callable<Integer> {
             restart.restartProcesses(
                 processes,
                 process -> {
-                  command.restartProcess(process);
+                  command.runFor(process);
                   remaining.remove(process);
                 },
                 timeout);

@@ -54,6 +54,7 @@ class DryRunIT {
     argumentsByCommand.put("move-replica", List.of("zone-0-0", "--to=server-3", "--host", host));
     argumentsByCommand.put("replace", List.of("server-1"));
     argumentsByCommand.put("restart", List.of("--command", "touch " + rows + ".restarted"));
+    argumentsByCommand.put("upgrade", List.of("--command", "touch " + rows + ".upgraded"));
     argumentsByCommand.put("declare-lost", List.of("watchtower-0", "--force"));
     argumentsByCommand.put("add-zone", List.of("1", "--on=server-0,server-1,server-2"));
     argumentsByCommand.put("add-watchtower", List.of(host, "--http-port=8"));

@@ -259,6 +259,8 @@ class ReleasedDataIT {
   private static void assertNetworkIsHealthy(ReleasedNetwork network) {
     network.runCommand("audit --fresh --timeout 2m --cluster @cluster/cluster.json");
     network.cluster().waitUntilReady();
+    JsonNode prepared = network.runCommand("node --prepare --config @cluster/nodes/watchtower-0");
+    assertThat(prepared.get("jvm_options").asString()).isEqualTo("current");
   }
 
   private static void assertWalletIsIntact(ReleasedNetwork network, String wallet, long change) {

@@ -134,7 +134,10 @@ public record Deployment(Path path) {
     return List.copyOf(listMissingFiles(readNetwork(), fallbackWindow).keySet());
   }
 
-  /** Adds what an earlier release did not write, and sets {@code fallbackWindow} unless null. */
+  /**
+   * Adds what an earlier release did not write, renews each unedited {@code jvm.options}, and sets
+   * {@code fallbackWindow} unless null.
+   */
   public void upgradeFiles(@Nullable Long fallbackWindow) {
     listMissingFiles(readNetwork(), fallbackWindow).values().forEach(Runnable::run);
   }
@@ -272,13 +275,7 @@ public record Deployment(Path path) {
 
   /** Changes to {@code next}, in which {@code watchtower} has further zones. */
   public void assignZones(NodeId watchtower, Topology next) {
-    ClientConfig previous = readNetwork();
-    ClientConfig network = previous.withTopology(next);
-    JvmOptions.resizeHeap(
-        getProcessDirectory(watchtower.toString()),
-        NodeId.Role.WATCHTOWER,
-        previous.topology().listAssignedZones(watchtower).size(),
-        next.listAssignedZones(watchtower).size());
+    ClientConfig network = readNetwork().withTopology(next);
     updateWatchtowerSlots(network, watchtower);
     publishChange(network);
   }
@@ -309,15 +306,17 @@ public record Deployment(Path path) {
   private void updateServer(Topology previous, Topology next, String server) {
     new ServerDirectory(getProcessDirectory(server))
         .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
-    JvmOptions.resizeHeap(
-        getProcessDirectory(server),
-        NodeId.Role.ZONE,
-        countZones(previous, server),
-        countZones(next, server));
+    JvmOptionsFile options = getJvmOptionsFile(next, server);
+    if (previous.listServers().contains(server)) {
+      options.renew();
+    } else {
+      // The directory may remain from a removed server of this name.
+      options.reset();
+    }
   }
 
-  private static int countZones(Topology topology, String server) {
-    return (int) topology.nodes().stream().filter(node -> server.equals(node.server())).count();
+  private JvmOptionsFile getJvmOptionsFile(Topology topology, String process) {
+    return new JvmOptionsFile(getProcessDirectory(process), topology, process);
   }
 
   /**
@@ -405,12 +404,7 @@ public record Deployment(Path path) {
       new ServerDirectory(getProcessDirectory(name)).create(name, names);
     }
     names.forEach(node -> getNodeDirectory(topology, node).create(node));
-    NodeId.Role role = names.getFirst().role();
-    int zoneCount =
-        role == NodeId.Role.WATCHTOWER
-            ? topology.listAssignedZones(names.getFirst()).size()
-            : names.stream().mapToInt(node -> topology.getGroup(node.zone()).size()).sum();
-    JvmOptions.write(getProcessDirectory(name), role, zoneCount);
+    getJvmOptionsFile(topology, name).reset();
   }
 
   private void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {
@@ -433,6 +427,12 @@ public record Deployment(Path path) {
           && fallbackWindow != null
           && !fallbackWindow.equals(directory.readSettings().fallbackWindow())) {
         steps.put(directory.getSettingsFile(), () -> directory.writeFallbackWindow(fallbackWindow));
+      }
+    }
+    for (String process : network.topology().getProcesses().keySet()) {
+      JvmOptionsFile options = getJvmOptionsFile(network.topology(), process);
+      if (options.readState() == JvmOptionsFile.State.OUTDATED) {
+        steps.put(options.getPath(), options::renew);
       }
     }
     return steps;
@@ -463,6 +463,7 @@ public record Deployment(Path path) {
   }
 
   private void updateWatchtowerSlots(ClientConfig network, NodeId watchtower) {
+    getJvmOptionsFile(network.topology(), watchtower.toString()).renew();
     NodeDirectory directory = getNodeDirectory(network.topology(), watchtower);
     JsonFiles.writeSecret(
         directory.getWatchtowerKeyFile(),

@@ -1,13 +1,10 @@
 package io.nereid.cluster.deploy;
 
-import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -78,28 +75,8 @@ public final class JvmOptions {
     }
   }
 
-  /** Writes the options of a process that runs {@code zoneCount} zones' replicas. */
-  static void write(Path directory, NodeId.Role role, int zoneCount) {
-    SecretFiles.writePublic(
-        directory.resolve(FILE_NAME),
-        formatOptions(role, zoneCount).getBytes(StandardCharsets.UTF_8));
-  }
-
-  /** Sizes a server's heap for {@code zoneCount} zones, unless the operator has edited the file. */
-  static void resizeHeap(Path directory, NodeId.Role role, int previousZoneCount, int zoneCount) {
-    Path file = directory.resolve(FILE_NAME);
-    try {
-      if (!Files.exists(file)
-          || (role == NodeId.Role.ZONE && previousZoneCount == 0)
-          || Files.readString(file).equals(formatOptions(role, previousZoneCount))) {
-        write(directory, role, zoneCount);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static String formatOptions(NodeId.Role role, int zoneCount) {
+  /** Returns the options of a process that runs or stores {@code zoneCount} zones. */
+  static String formatOptions(NodeId.Role role, int zoneCount) {
     return Stream.concat(COMMON_OPTIONS.stream(), listHeapOptions(role, zoneCount).stream())
         .collect(Collectors.joining("\n", "", "\n"));
   }

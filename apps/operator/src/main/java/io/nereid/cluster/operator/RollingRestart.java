@@ -96,6 +96,13 @@ public final class RollingRestart {
   public List<String> planRestarts(List<String> processes) {
     processes.forEach(topology::getProcess);
     NetworkHealth health = assessNetwork.get();
+    List<String> incompatible = CoordinatedUpgrade.listIncompatibleProcesses(topology, health);
+    if (!incompatible.isEmpty()) {
+      throw new ClusterException(
+          ("nothing was stopped, because %s cannot talk to this release. Use 'nereid operator"
+                  + " upgrade', or their own release's 'operator restart'.")
+              .formatted(incompatible));
+    }
     List<String> plan =
         processes.stream()
             .filter(process -> !hasOnlySealedZones(topology, health, process))

@@ -93,6 +93,19 @@ public record NodeDirectory(Path path) {
                 : new S3ObjectStore(JsonFiles.readSecret(file, S3ObjectStore.Settings.class)));
   }
 
+  /** Fails if the node could not start with these files. */
+  public void checkFiles() {
+    Settings settings = readSettings();
+    var _ = settings.resolveZoneOptions();
+    var _ = settings.resolveGatewayOptions();
+    readCredentials(readNetwork());
+    var _ = readRevokedSerials();
+    if (settings.name().role() == NodeId.Role.WATCHTOWER) {
+      var _ = readStoreOptions();
+      readWatchtowerCredentials();
+    }
+  }
+
   public ClientConfig readNetwork() {
     return JsonFiles.read(getNetworkFile(), ClientConfig.class);
   }

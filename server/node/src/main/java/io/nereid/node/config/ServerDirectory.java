@@ -28,6 +28,13 @@ public record ServerDirectory(Path path) {
     return JsonFiles.readStrictly(getSettingsFile(), Settings.class);
   }
 
+  /** Returns the directories of the replicas, or {@code path} itself if it is that of one node. */
+  public List<NodeDirectory> listNodeDirectories() {
+    return exists()
+        ? readSettings().replicas().stream().map(this::getReplicaDirectory).toList()
+        : List.of(new NodeDirectory(path));
+  }
+
   public NodeDirectory getReplicaDirectory(NodeId replica) {
     return new NodeDirectory(path.resolve(replica.toString()));
   }
