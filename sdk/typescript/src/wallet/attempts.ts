@@ -1,3 +1,4 @@
+import { findMaximum } from '../client/channel.js';
 import type { Hex } from '../encoding/primitives.js';
 import type { ChannelView } from '../protocol/api-types.js';
 import type { StateRecord, Submission, Transfer } from '../protocol/channel-types.js';
@@ -37,6 +38,8 @@ export class Attempt {
 export class Attempts {
   /** After a restore, the zone time until which a transfer of the lost store may be valid. */
   lostTransferExpiry: bigint | undefined;
+  /** The zone refuses a transfer that expires earlier, since some copy of the wallet has cancelled those. */
+  minExpiry = 0n;
   readonly #bySequence = new Map<bigint, Attempt[]>();
   readonly #byKey = new Map<string, Attempt[]>();
 
@@ -80,6 +83,29 @@ export class Attempts {
       const isExpired = zoneTime > attempt.terms.expiresAt + ZONE_TIME_LEAD_MILLIS;
       if ((exiting || isExpired) && sequence < attempt.terms.sequence) this.abandon(attempt);
     }
+  }
+
+  /** Returns the latest expiry of any stored transfer, and of the lost ones once a view has dated it. */
+  getMaxExpiry(): bigint {
+    return this.list().reduce(
+      (max, { terms }) => findMaximum(max, terms.expiresAt),
+      this.lostTransferExpiry ?? 0n,
+    );
+  }
+
+  /** Abandons the transfers that `cancellation` covers, which the zone has refused as expired. */
+  abandonCancelled({ sequence, expiresAt }: Transfer): void {
+    this.minExpiry = findMaximum(this.minExpiry, expiresAt + 1n);
+    if (this.lostTransferExpiry !== UNKNOWN_EXPIRY && (this.lostTransferExpiry ?? 0n) <= expiresAt)
+      this.lostTransferExpiry = undefined;
+    for (const attempt of this.list())
+      if (attempt.terms.sequence >= sequence && attempt.terms.expiresAt <= expiresAt) this.abandon(attempt);
+  }
+
+  /** Takes an `expired` refusal. One before the expiry follows a cancellation that the zone accepted by `blockTime`. */
+  acceptExpiry({ terms }: Attempt, blockTime: bigint): void {
+    if (blockTime <= terms.expiresAt)
+      this.minExpiry = findMaximum(this.minExpiry, blockTime + MAX_TRANSFER_LIFETIME_MILLIS + 1n);
   }
 
   /** Abandons `first` and every transfer that was built on it. */

@@ -1,4 +1,4 @@
-import { computeBalance, mergeTotals } from '../client/channel.js';
+import { computeBalance, findMaximum, mergeTotals } from '../client/channel.js';
 import type { Debit } from '../client/entries.js';
 import { mapConcurrently } from '../concurrency.js';
 import { describeValue, InputError, ReferenceConflictError } from '../errors.js';
@@ -139,6 +139,7 @@ export class BatchPlanner {
     refundable: ReadonlyMap<PaymentCall, bigint>,
   ): Omit<BatchPlan, 'duplicates'> {
     const { networkId, address: sender } = this.state;
+    const { minExpiry } = this.state.attempts;
     const { evidence } = head;
     const zoneTime = BigInt(Math.floor(performance.now() + head.clockOffset));
     let sequence = getSequence(evidence.state);
@@ -170,10 +171,12 @@ export class BatchPlanner {
         plan.abandoned.push({ call, reason: 'refund_exceeds_payment' });
       } else if (invoiceExpiry !== undefined && invoiceExpiry <= zoneTime) {
         plan.abandoned.push({ call, reason: 'invoice_expired' });
+      } else if (invoiceExpiry !== undefined && invoiceExpiry < minExpiry) {
+        plan.abandoned.push({ call, reason: 'expired' });
       } else if (!isFunded) {
         plan.abandoned.push({ call, reason: 'insufficient_funds' });
       } else {
-        const lifetimeEnd = zoneTime + TRANSFER_LIFETIME_MILLIS;
+        const lifetimeEnd = findMaximum(zoneTime + TRANSFER_LIFETIME_MILLIS, minExpiry);
         const expiresAt =
           invoiceExpiry !== undefined && invoiceExpiry < lifetimeEnd ? invoiceExpiry : lifetimeEnd;
         totals = { ...totals, debitTotal: totals.debitTotal + amount };

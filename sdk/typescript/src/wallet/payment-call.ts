@@ -30,6 +30,8 @@ export class PaymentCall {
   /** The transfers that this call signed. */
   readonly ownAttempts: Attempt[] = [];
   isSettled = false;
+  /** Whether its verdict waits for `cancelEarlierTransfers`, or has had its answer. */
+  cancellation: 'needed' | 'answered' | undefined;
   /** Kept because a resolved attempt leaves the wallet's list, possibly before this call has read its debit. */
   readonly #earlierAttempts: readonly Attempt[];
   #knownOutcome: PaymentOutcome | undefined;

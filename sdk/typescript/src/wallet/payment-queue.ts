@@ -11,13 +11,14 @@ import type { SigningKey } from '../protocol/ed25519.js';
 import { signTransfer } from '../protocol/signing.js';
 import { Attempt, LOST_TRANSFER_MESSAGE } from './attempts.js';
 import { BatchPlanner } from './batch-planner.js';
+import { cancelEarlierTransfers } from './cancellation.js';
 import { FinalityWatcher } from './finality-watcher.js';
 import type { KeyChannels } from './key-channels.js';
 import { type CallContext, PaymentCall, type PaymentRequest } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
 import type { Abandoned, AbandonReason, PaymentOutcome, PaymentResult } from './payment.js';
 import { RepeatFinder } from './repeat-finder.js';
-import { type Decision, submitBatch } from './submit-batch.js';
+import { type BatchContext, type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
 const MAX_BATCH_SIZE = 512;
@@ -155,7 +156,19 @@ export class PaymentQueue {
     remainingCalls: Set<PaymentCall>,
     signal: AbortSignal,
   ): Promise<void> {
-    const { state, key } = this.parts;
+    const { state, key, lookup } = this.parts;
+    // A first transfer is replaced only after a search, which a silent zone can block until it has expired.
+    const awaitsSearch = state.sequence === 0n && lookup.otherChannels.needsOtherZones();
+    const blockedCalls = calls.filter(({ cancellation, key: paymentKey }) =>
+      cancellation
+        ? cancellation === 'needed'
+        : awaitsSearch && state.attempts.listSent(paymentKey).length > 0,
+    );
+    if (blockedCalls.length > 0) {
+      const isAnswered = await cancelEarlierTransfers(state, key, this.#createContext(signal));
+      for (const call of blockedCalls) call.cancellation = isAnswered ? 'answered' : undefined;
+      this.#planner.invalidateHead();
+    }
     const { duplicates, abandoned, transfers, deferred } = await this.#repeatFinder.searchDuring(
       this.#planner.planBatch(calls, signal),
     );
@@ -188,13 +201,17 @@ export class PaymentQueue {
     }
   }
 
+  #createContext(signal: AbortSignal): BatchContext {
+    return { replicas: this.#replicas, verifier: this.parts.network.answerVerifier, signal };
+  }
+
   /** Sends the undecided transfers again and again, but never one whose call has ended. */
   async #submitWhileOpen(
     batch: readonly BatchEntry[],
     remainingCalls: Set<PaymentCall>,
     signal: AbortSignal,
   ): Promise<void> {
-    const context = { replicas: this.#replicas, verifier: this.parts.network.answerVerifier, signal };
+    const context = this.#createContext(signal);
     let debitedCount = 0;
     for (let retryIndex = 0; debitedCount < batch.length; retryIndex++) {
       const entries = batch.slice(debitedCount);
@@ -243,7 +260,11 @@ export class PaymentQueue {
       this.#abandonCall(call, { status: 'abandoned', reason: 'rejected', cause: decision.error });
       return true;
     }
-    if (decision.type === 'conflict' || decision.refusal.reason === 'expired') return false;
+    if (decision.type === 'conflict') return false;
+    if (decision.refusal.reason === 'expired') {
+      state.attempts.acceptExpiry(attempt, decision.refusal.inclusion.block.header.time);
+      return false;
+    }
     // The key may have moved and paid, so the planner searches before it abandons the payment.
     if (decision.refusal.reason === 'channel_exiting' && !state.hasExit) {
       state.hasExit = true;
@@ -275,6 +296,16 @@ export class PaymentQueue {
 
   #abandonCall(call: PaymentCall, outcome: Abandoned): void {
     const { network, state } = this.parts;
+    const mayHaveLostTransfer =
+      state.attempts.lostTransferExpiry !== undefined &&
+      call.request.givenReference !== undefined &&
+      !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(outcome.reason) &&
+      !(outcome.reason === 'insufficient_funds' && computeBalance(mergeTotals(state.evidence)) === 0n);
+    if (!call.cancellation && (mayHaveLostTransfer || state.attempts.listSent(call.key).length > 0)) {
+      call.cancellation = 'needed';
+      this.#scheduleCall(call);
+      return;
+    }
     if (call.mayBePaid()) {
       // An earlier transfer for the reference is still valid, so the answer is not known yet.
       const replan = () => this.#scheduleCall(call);
@@ -285,10 +316,6 @@ export class PaymentQueue {
     const sealCheck =
       outcome.reason === 'link_down' &&
       ignoreTimeout(network.isSealed(parseAddress(call.request.recipient).zone, options));
-    const mayHaveLostTransfer =
-      state.attempts.lostTransferExpiry !== undefined &&
-      call.request.givenReference !== undefined &&
-      !(outcome.reason === 'insufficient_funds' && computeBalance(mergeTotals(state.evidence)) === 0n);
     const describeOutcome = (reason: AbandonReason): PaymentOutcome =>
       mayHaveLostTransfer && !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(reason)
         ? {

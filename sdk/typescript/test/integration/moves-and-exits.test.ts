@@ -344,20 +344,42 @@ test('a restored wallet calls no payment abandoned while a transfer of the lost 
   assert.ok(status === 'unknown' || status === outcome, `${status}, then ${outcome}`);
 });
 
-test('a restored wallet calls no expired invoice abandoned while a lost transfer may pay it', async () => {
-  const { key, shop } = await createPayer();
-  const { uri } = await shop.createInvoice({ amount: 70n, reference: 'rent', expiresInMillis: 1 });
-  const startMillis = performance.now();
-  const restored = await nereid.restoreWallet({ key, store: new MemoryStore() });
-  const { status } = await restored.payInvoice(uri);
-  // On a slow machine, the lost transfers may have expired.
-  assert.ok(status === 'unknown' || performance.now() - startMillis > 30_000, status);
-  const result = await restored.pay({ recipient: shop.address, amount: 5000n, reference: 'car' });
-  // A lost transfer may have a smaller amount.
-  assert.ok(result.status === 'unknown' || performance.now() - startMillis > 30_000, result.status);
-  assertStatus(await restored.pay({ recipient: shop.address, amount: 1n }), 'final');
-  const repeat = await restored.pay({ recipient: shop.address, amount: 5000n, reference: 'car' });
-  assert.equal(repeat.status === 'abandoned' && repeat.reason, 'insufficient_funds');
+/** Returns a payer whose payment of `rent` has ended as unknown, and the function that delivers its transfer. */
+async function delayFirstTransfer() {
+  const call = new AbortController();
+  let sendLate = (): Promise<unknown> => Promise.reject(new Error('the payer sent no transfer'));
+  const fixture = await createPayer((url, init) => {
+    if (!url.includes('/v1/transfers')) return fetch(url, init);
+    sendLate = async () => (await fetch(url, { ...init, signal: null })).arrayBuffer();
+    call.abort();
+    return Promise.resolve(new Response('', { status: 502 }));
+  });
+  assertStatus(await fixture.payer.pay(fixture.rent, { ...LONG_CALL, signal: call.signal }), 'unknown');
+  await fixture.payer.close();
+  return { ...fixture, sendLate };
+}
+
+for (const reason of ['invoice_expired', 'insufficient_funds'])
+  test(`a restored wallet cancels the lost store's transfer before it reports ${reason}`, async () => {
+    const { key, shop, rent, sendLate } = await delayFirstTransfer();
+    const { uri } = await shop.createInvoice({ amount: 70n, reference: 'rent', expiresInMillis: 1 });
+    const restored = await nereid.restoreWallet({ key, store: new MemoryStore() });
+    const result = await (reason === 'invoice_expired'
+      ? restored.payInvoice(uri)
+      : restored.pay({ ...rent, amount: 5000n }));
+    assert.equal(result.status === 'abandoned' && result.reason, reason);
+    await sendLate();
+    assert.equal(await shop.getBalance(), 0n);
+    assertStatus(await restored.pay(rent), 'final');
+  });
+
+test('a first payment without an answer is cancelled while another zone is unreachable', async () => {
+  const { key, store, shop, rent, sendLate } = await delayFirstTransfer();
+  const { fetch } = createFault(new RegExp(formatAddress(1, key.publicKey)));
+  const reopened = await openWallet(cluster, { key, store, fetch });
+  assertStatus(await reopened.pay(rent, { timeoutMillis: 10_000 }), 'not_sent');
+  await sendLate();
+  assert.equal(await shop.getBalance(), 0n);
 });
 
 test('a restore stores the exit', async () => {

@@ -26,6 +26,7 @@ public enum Domain {
   SALT(0x07, 1),
   ADDRESS_CHECKSUM(0x08, 1),
   HOME_KEY(0x09, 1),
+  CANCELLATION(0x0a, 1),
   BLOCK_HEADER(0x10, 1),
   BOOKS(0x11, 1),
   DEBIT_LEAF(0x12, 1),

@@ -90,6 +90,26 @@ public final class OrphanedTransfers {
                 && (view.exiting() || view.computeMinBlockTime() > terms.expiresAt()));
   }
 
+  /**
+   * Returns the latest expiry of any orphan, and of the lost transfers once a view has dated it.
+   */
+  public long getMaxExpiry() {
+    return submissions.stream()
+        .mapToLong(submission -> submission.terms().expiresAt())
+        .reduce(lostTransferExpiry == UNKNOWN_EXPIRY ? 0 : lostTransferExpiry, Math::max);
+  }
+
+  /** Removes those that {@code cancellation} covers, which the zone has refused as expired. */
+  public void removeCancelled(Transfer cancellation) {
+    if (lostTransferExpiry <= cancellation.expiresAt()) {
+      excludeLostTransfers();
+    }
+    removeWithSuccessors(
+        terms ->
+            terms.sequence() >= cancellation.sequence()
+                && terms.expiresAt() <= cancellation.expiresAt());
+  }
+
   /** Removes those beyond {@code lastSequence}, at which the chain has ended for good. */
   public void removeAfter(long lastSequence) {
     excludeLostTransfers();

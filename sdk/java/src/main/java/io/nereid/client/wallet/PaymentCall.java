@@ -30,6 +30,13 @@ final class PaymentCall {
     }
   }
 
+  /** The progress of {@link Pipeline#cancelEarlierTransfers}. */
+  enum CancellationState {
+    NONE,
+    SENT,
+    ANSWERED
+  }
+
   /** Its position in the order of the calls. */
   final long number;
 
@@ -50,6 +57,11 @@ final class PaymentCall {
 
   /** The zone has searched the states that the store lacks, up to this one, for the reference. */
   long searchedSequence;
+
+  CancellationState cancellation = CancellationState.NONE;
+
+  /** The zone's refusal of its transfer, while an earlier transfer may still pay the reference. */
+  @Nullable PaymentResult refusal;
 
   /** The result, while it waits for its evidence to be durable. */
   @Nullable PaymentResult decision;

@@ -44,7 +44,8 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
     if (wallet.clock().getTimeMillis() > call.terms.notAfter()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.INVOICE_EXPIRED, null);
     }
-    if (wallet.clock().getTimeMillis() >= call.terms.maxExpiry()) {
+    if (wallet.clock().getTimeMillis() >= call.terms.maxExpiry()
+        || pipeline.getMinExpiry() > call.terms.maxExpiry()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.EXPIRED, null);
     }
     Receipt original = call.terms.refunded();

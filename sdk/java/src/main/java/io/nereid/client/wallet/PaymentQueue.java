@@ -4,6 +4,7 @@ import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.WalletStore;
+import io.nereid.client.wallet.PaymentCall.CancellationState;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
@@ -154,7 +155,7 @@ final class PaymentQueue implements Pipeline.Listener {
   public void onRefusal(PaymentCall call, AbandonReason reason) {
     PaymentResult abandonment = PaymentResult.ofAbandonment(call.payment, reason, null);
     if (reason != AbandonReason.LINK_DOWN || !store.getOrphans().mayHaveLostTransfers()) {
-      reportAbandonment(call, abandonment);
+      acceptRefusal(call, abandonment);
       return;
     }
     // A link to a sealed zone stays down, for the lost store's transfers too.
@@ -162,7 +163,7 @@ final class PaymentQueue implements Pipeline.Listener {
         loop,
         seals.checkSeal(call.key.recipient().zone(), SealMonitor.CHECK_INTERVAL),
         isSealed ->
-            reportAbandonment(
+            acceptRefusal(
                 call,
                 isSealed
                     ? PaymentResult.ofAbandonment(
@@ -217,6 +218,13 @@ final class PaymentQueue implements Pipeline.Listener {
     }
     boolean isRefreshed = isRefreshed(call);
     Transfer orphan = wallet.findOrphan(call.key);
+    // It is sent again only after a search, which a silent zone can block until it has expired.
+    if (orphan != null
+        && store.getSignedSequence() == 0
+        && wallet.otherChannels().needsSearch()
+        && call.cancellation == CancellationState.NONE) {
+      pipeline.cancelEarlierTransfers(call);
+    }
     if (!wallet.clock().isSynchronized()
         || (!isRefreshed
             && (orphan != null
@@ -225,7 +233,7 @@ final class PaymentQueue implements Pipeline.Listener {
       refreshChannel();
       return false;
     }
-    if (orphan != null && pipeline.resumeOrphan(call)) {
+    if (orphan != null && call.refusal == null && pipeline.resumeOrphan(call)) {
       return true;
     }
     if (call.searchedSequence < store.getGapEnd()) {
@@ -240,7 +248,7 @@ final class PaymentQueue implements Pipeline.Listener {
       failCall(call, conflict);
       return true;
     }
-    PaymentResult violation = checks.findViolation(call);
+    PaymentResult violation = call.refusal != null ? call.refusal : checks.findViolation(call);
     if (violation == null && wallet.otherChannels().needsSearchAfterFlag()) {
       refreshChannel();
       return false;
@@ -257,6 +265,13 @@ final class PaymentQueue implements Pipeline.Listener {
     if (pipeline.getUnconfirmedCount() > 0) {
       return false;
     }
+    if (findUncertainty(call, violation) != null
+        && call.cancellation != CancellationState.ANSWERED) {
+      if (call.cancellation == CancellationState.NONE) {
+        pipeline.cancelEarlierTransfers(call);
+      }
+      return false;
+    }
     reportAbandonment(call, violation);
     return true;
   }
@@ -265,19 +280,35 @@ final class PaymentQueue implements Pipeline.Listener {
     return lastCompletedRefresh > call.priorRefreshCount;
   }
 
-  private void reportAbandonment(PaymentCall call, PaymentResult abandonment) {
-    PaymentResult result = abandonment;
-    if (wallet.findOrphan(call.key) != null) {
-      result = PaymentResult.ofUnknown(call.payment, ORPHAN_MESSAGE);
-    } else if (store.getOrphans().mayHaveLostTransfers()
-        && !call.terms.isNewReference()
-        && !excludesEarlierTransfers(abandonment.reason())) {
-      result =
-          PaymentResult.ofUnknown(
-              call.payment,
-              LOST_TRANSFER_MESSAGE + "; this call failed because " + abandonment.message());
+  /**
+   * Returns {@code call} to the queue if earlier transfers must be cancelled before its verdict.
+   */
+  private void acceptRefusal(PaymentCall call, PaymentResult abandonment) {
+    if (findUncertainty(call, abandonment) == null) {
+      reportAbandonment(call, abandonment);
+    } else {
+      call.refusal = abandonment;
+      enqueue(call);
     }
-    pipeline.report(call, result);
+  }
+
+  private void reportAbandonment(PaymentCall call, PaymentResult abandonment) {
+    String uncertainty = findUncertainty(call, abandonment);
+    pipeline.report(
+        call,
+        uncertainty == null ? abandonment : PaymentResult.ofUnknown(call.payment, uncertainty));
+  }
+
+  /** Returns why an earlier transfer may pay the reference in spite of {@code abandonment}. */
+  private @Nullable String findUncertainty(PaymentCall call, PaymentResult abandonment) {
+    if (wallet.findOrphan(call.key) != null) {
+      return ORPHAN_MESSAGE;
+    }
+    return store.getOrphans().mayHaveLostTransfers()
+            && !call.terms.isNewReference()
+            && !excludesEarlierTransfers(abandonment.reason())
+        ? LOST_TRANSFER_MESSAGE + "; this call failed because " + abandonment.message()
+        : null;
   }
 
   /**

@@ -7,9 +7,13 @@ import io.nereid.client.submit.OutcomeListener;
 import io.nereid.client.submit.Submitter;
 import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.client.submit.SubmitterOptions;
+import io.nereid.client.wallet.PaymentCall.CancellationState;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.Cancellation;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
@@ -73,6 +77,9 @@ final class Pipeline {
 
   private long conflictSequence;
 
+  /** The zone refuses a transfer that expires earlier, since some copy has cancelled those. */
+  private long minExpiry;
+
   /** An abandonment voids every later signature, so the window shrinks then, and regrows. */
   private int window = MAX_WINDOW / 8;
 
@@ -106,6 +113,10 @@ final class Pipeline {
 
   boolean isFull() {
     return unconfirmed.size() >= window;
+  }
+
+  long getMinExpiry() {
+    return minExpiry;
   }
 
   String getLastFailure() {
@@ -193,7 +204,9 @@ final class Pipeline {
             payment.amount(),
             store.getSignedSequence() + 1,
             getLastStateHash(),
-            Math.min(clock.getTimeMillis() + LIFETIME_MILLIS, call.terms.maxExpiry()),
+            Math.min(
+                Math.max(clock.getTimeMillis() + LIFETIME_MILLIS, minExpiry),
+                call.terms.maxExpiry()),
             call.terms.signedReference(),
             opening);
     if (terms.sequence() == 1) {
@@ -221,6 +234,44 @@ final class Pipeline {
                         && Payment.fromTransfer(terms).toKey().equals(call.key));
     orphan.ifPresent(submission -> append(call, TrackedTransfer.fromOrphan(submission)));
     return orphan.isPresent();
+  }
+
+  /**
+   * Asks the zone to decide the orphans and a lost store's transfers now, for as long as {@code
+   * call} is open. No transfer may be unconfirmed.
+   */
+  void cancelEarlierTransfers(PaymentCall call) {
+    StateOpening opening = Cancellation.createOpening(Hash.generate(network.getLoop().getRandom()));
+    Transfer terms =
+        Transfer.create(
+            network.getNetworkId(),
+            owner.channel(),
+            Address.ofLedgerAccount(owner.channel().key()),
+            1,
+            store.getConfirmedSequence() + 1,
+            store.getConfirmedHash(),
+            store.getOrphans().getMaxExpiry(),
+            "",
+            opening);
+    call.cancellation = CancellationState.SENT;
+    Submitter.Handle handle =
+        submitter.submit(
+            new Submission(SignedTransfer.sign(terms, owner.key()), opening),
+            ChronoUnit.FOREVER.getDuration(),
+            outcome -> {
+              call.cancellation = CancellationState.ANSWERED;
+              if (outcome instanceof Outcome.Conflict) {
+                conflictSequence = Math.max(conflictSequence, terms.sequence());
+                call.cancellation = CancellationState.NONE;
+              } else if (outcome instanceof Outcome.Refused refused
+                  && refused.reason() == RefusalReason.EXPIRED) {
+                minExpiry = Math.max(minExpiry, terms.expiresAt() + 1);
+                store.getOrphans().removeCancelled(terms);
+                store.commit(() -> {});
+              }
+              listener.onProgress();
+            });
+    var unused = call.result.whenComplete((ignored, failure) -> handle.cancel());
   }
 
   private Hash getLastStateHash() {
@@ -299,7 +350,13 @@ final class Pipeline {
     } else if (outcome instanceof Outcome.Delivered delivered) {
       acceptDebit(transfer, delivered.debit(), StateRecord.Status.DELIVERED, null);
     } else if (outcome instanceof Outcome.Refused refused) {
-      clock.observeBlock(refused.inclusion().header());
+      BlockHeader header = refused.inclusion().header();
+      clock.observeBlock(header);
+      if (refused.reason() == RefusalReason.EXPIRED
+          && header.time() <= transfer.terms().expiresAt()) {
+        // Another copy has cancelled it, with an expiry that the zone accepted by that time.
+        minExpiry = Math.max(minExpiry, header.time() + Transfer.MAX_LIFETIME_MILLIS + 1);
+      }
       transfer.abandonReason = AbandonReason.fromRefusal(refused.reason());
     } else if (outcome instanceof Outcome.Conflict) {
       if (isUnconfirmed(transfer)) {

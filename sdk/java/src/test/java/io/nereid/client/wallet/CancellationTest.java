@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.core.Hash;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment is decided without a wait for the expiry of a transfer that may be in flight. */
 class CancellationTest {
@@ -24,9 +25,6 @@ class CancellationTest {
   private final TestWallet shop = new TestWallet(cluster, 2);
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-unknown-outlasts-progress-bound.md",
-      withExceptions = AssertionError.class)
   void decidesATimedOutFirstPaymentBesideALostZone() {
     sendDelayedTransfer(alice, 70, "rent");
     cluster.listReplicas(1).forEach(Host::crash);
@@ -38,22 +36,53 @@ class CancellationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-unknown-outlasts-progress-bound.md",
-      withExceptions = AssertionError.class)
   void decidesARestoredWalletsPaymentAboveItsBalance() {
     alice.pay(shop, 1, "first");
     sendDelayedTransfer(alice, 70, "rent");
-    TestWallet restored = alice.restoreFromKey();
-    restored.join(restored.getCore().restoreFromNetwork(TIMEOUT));
 
-    assertThat(pay(restored, 700, "rent").reason()).isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
+    assertThat(pay(restoreWallet(), 700, "rent").reason())
+        .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
     simulation.runFor(TIMEOUT);
     assertThat(shop.getBalance()).isEqualTo(1);
   }
 
+  @Test
+  void cancellationOutlivesTheZonesProcesses() {
+    alice.pay(shop, 1, "first");
+    Hash cancelledId = sendDelayedTransfer(alice, 70, "rent");
+    assertThat(pay(restoreWallet(), 700, "rent").status()).isEqualTo(Status.ABANDONED);
+
+    cluster.listReplicas(0).forEach(Host::losePower);
+    cluster.listReplicas(0).forEach(Host::start);
+    cluster.waitForLeader(0);
+    // The repeat sends the cancelled transfer again, and then signs a new one.
+    PaymentResult repeat = pay(alice, 70, "rent");
+    assertThat(repeat.status()).isEqualTo(Status.FINAL);
+    assertThat(repeat.transferId()).isNotEqualTo(cancelledId);
+    simulation.runFor(TIMEOUT);
+    assertThat(shop.getBalance()).isEqualTo(71);
+  }
+
+  @Test
+  void bothCopiesPayAtOnceAfterACancellation() {
+    alice.pay(shop, 1, "first");
+    TestWallet restored = restoreWallet();
+    assertThat(pay(restored, 700, "car").status()).isEqualTo(Status.ABANDONED);
+    Duration start = simulation.getElapsedTime();
+
+    assertThat(pay(alice, 5, "tea").status()).isEqualTo(Status.FINAL);
+    assertThat(pay(restored, 5, "cake").status()).isEqualTo(Status.FINAL);
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private TestWallet restoreWallet() {
+    TestWallet restored = alice.restoreFromKey();
+    restored.join(restored.getCore().restoreFromNetwork(TIMEOUT));
+    return restored;
+  }
+
   /** Ends a call as unknown. Its transfer reaches the zone 10 s after it was sent. */
-  private void sendDelayedTransfer(TestWallet payer, long amount, String reference) {
+  private Hash sendDelayedTransfer(TestWallet payer, long amount, String reference) {
     Payment payment = new Payment(shop.getAddress(), amount, reference);
     var result = payer.getCore().pay(payment, TIMEOUT);
     simulation.runUntil(() -> !payer.getCore().listUnresolvedPayments().isEmpty(), TIMEOUT);
@@ -64,6 +93,7 @@ class CancellationTest {
     payer.getCore().abortPayment(payment.toKey());
     assertThat(payer.join(result).status()).isEqualTo(Status.UNKNOWN);
     setDelay(payer, NetworkConditions.RELIABLE);
+    return Objects.requireNonNull(result.join().transferId());
   }
 
   private void setDelay(TestWallet payer, NetworkConditions conditions) {

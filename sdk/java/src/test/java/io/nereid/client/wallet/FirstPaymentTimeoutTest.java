@@ -38,7 +38,7 @@ class FirstPaymentTimeoutTest {
   void unsignedPaymentIsNotRepeatedWithoutASearch(boolean restarts) {
     timeOutFirstPaymentAndCrashZone(false, restarts);
 
-    assertThat(alice.pay(shop, 70, "rent").status()).isIn(Status.UNKNOWN, Status.NOT_SENT);
+    assertThat(alice.pay(shop, 70, "rent").status()).isEqualTo(Status.NOT_SENT);
     assertThat(shop.getBalance()).isEqualTo(100);
   }
 

@@ -117,7 +117,7 @@ class RestoreTest {
   }
 
   @Test
-  void largerAmountIsNotAbandonedWhileASmallerOneIsInFlight() {
+  void largerAmountIsAbandonedTogetherWithASmallerOneInFlight() {
     alice.pay(shop, 1, "first");
     delayRequestsOfAlice(Duration.ofSeconds(3));
     alice.startPayment(shop, 70, "rent");
@@ -127,8 +127,8 @@ class RestoreTest {
     Status status = restoreWallet().pay(shop, 5_000, "rent").status();
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(shop.getBalance()).isEqualTo(71);
-    assertThat(status).isEqualTo(Status.UNKNOWN);
+    assertThat(shop.getBalance()).isEqualTo(1);
+    assertThat(status).isEqualTo(Status.ABANDONED);
   }
 
   @Test
@@ -140,7 +140,7 @@ class RestoreTest {
   }
 
   @Test
-  void expiredInvoiceIsNotAbandonedWhileItsPaymentIsInFlight() {
+  void expiredInvoiceIsAbandonedTogetherWithItsPaymentInFlight() {
     alice.pay(shop, 1, "first");
     Invoice invoice =
         shop.getSigner()
@@ -159,20 +159,19 @@ class RestoreTest {
     Status firstStatus = restored.join(restored.getCore().payInvoice(invoice, TIMEOUT)).status();
     simulation.runFor(Duration.ofSeconds(8));
 
-    assertThat(restored.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
-    assertThat(firstStatus).isEqualTo(Status.UNKNOWN);
+    assertThat(shop.getBalance()).isEqualTo(1);
+    assertThat(firstStatus).isEqualTo(Status.ABANDONED);
   }
 
   @Test
-  void refusalIsAnAbandonmentOnceItExcludesTheLostTransfers() {
+  void refusalCancelsTheLostTransfers() {
     TestWallet restored = restoreWallet();
     cluster.listReplicas(1).forEach(Host::crash);
     simulation.runFor(Duration.ofSeconds(10));
 
-    assertThat(restored.pay(shop, 5_000, "car").message()).contains("the balance is too low");
-    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.UNKNOWN);
-    simulation.runFor(Duration.ofSeconds(31));
-    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.ABANDONED);
+    assertThat(restored.getPayment(shop, "car").status()).isEqualTo(Status.UNKNOWN);
+    assertThat(restored.pay(shop, 70, "rent").reason()).isEqualTo(AbandonReason.LINK_DOWN);
+    assertThat(restored.getPayment(shop, "car").reason()).isEqualTo(AbandonReason.NOT_FOUND);
     assertThat(restored.pay(shop, 5_000, "car").reason())
         .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
   }
@@ -187,11 +186,11 @@ class RestoreTest {
 
     assertThat(restored.join(restored.getCore().payWithNewReference(payment, TIMEOUT)).reason())
         .isEqualTo(AbandonReason.LINK_DOWN);
-    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.UNKNOWN);
+    assertThat(restored.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
   }
 
   @Test
-  void exitExcludesTheLostTransfersOnlyOnceTheZoneHasIt() {
+  void exitThatTheZoneLacksNeedsACancellation() {
     alice.pay(shop, 1, "first");
     delayRequestsOfAlice(Duration.ofSeconds(6));
     alice.startPayment(shop, 70, "rent");
@@ -206,8 +205,8 @@ class RestoreTest {
     Status firstStatus = restored.pay(shop, 70, "rent").status();
     simulation.runFor(Duration.ofSeconds(6));
 
-    assertThat(shop.getBalance()).isEqualTo(71);
-    assertThat(firstStatus).isEqualTo(Status.UNKNOWN);
+    assertThat(shop.getBalance()).isEqualTo(1);
+    assertThat(firstStatus).isEqualTo(Status.ABANDONED);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.nereid.zone.state;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.Cancellation;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Totals;
@@ -149,8 +150,14 @@ final class BatchExecution {
         || !terms.priorStateHash().equals(channel.stateHash())) {
       return Decision.Skipped.UNKNOWN_PRIOR_STATE;
     }
+    if (Cancellation.isCancellation(submission.opening())
+        && state.getRules().isAtLeast(ExecutionRules.V4)) {
+      return cancelTransfers(submission);
+    }
     RefusalReason reason =
-        TransferRules.findRefusal(state, channel, submission, batch, minimumWithdrawal);
+        state.refusals.isCancelled(terms)
+            ? RefusalReason.EXPIRED
+            : TransferRules.findRefusal(state, channel, submission, batch, minimumWithdrawal);
     reason = reason != null ? reason : leaderRefusal;
     if (reason == null) {
       return accept(submission);
@@ -158,6 +165,19 @@ final class BatchExecution {
     return state.refusals.isFull()
         ? Decision.Skipped.REFUSAL_TABLE_FULL
         : refuse(submission, reason);
+  }
+
+  private Decision cancelTransfers(Submission cancellation) {
+    if (state.refusals.isFull()) {
+      return Decision.Skipped.REFUSAL_TABLE_FULL;
+    }
+    Transfer terms = cancellation.terms();
+    append(
+        new Entry.Refusal(
+            Cancellation.computeRefusalId(terms.sender()),
+            terms.expiresAt(),
+            RefusalReason.EXPIRED));
+    return refuse(cancellation, RefusalReason.EXPIRED);
   }
 
   private Decision refuse(Submission submission, RefusalReason reason) {

@@ -20,7 +20,9 @@ public enum ExecutionRules {
    */
   V2,
   /** The digest of the state is collision-resistant. */
-  V3;
+  V3,
+  /** An owner can cancel the transfers that are in flight. */
+  V4;
 
   public static final ExecutionRules LATEST = values()[values().length - 1];
 

@@ -1,6 +1,8 @@
 package io.nereid.zone.state;
 
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.Cancellation;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import java.util.Comparator;
@@ -39,23 +41,41 @@ final class RefusalTable {
     return byTransferId.size() >= MAX_SIZE;
   }
 
+  /** Returns whether a cancellation by the sender covers {@code terms}. */
+  boolean isCancelled(Transfer terms) {
+    Entry.Refusal cancellation =
+        byTransferId.isEmpty() ? null : find(Cancellation.computeRefusalId(terms.sender()));
+    return cancellation != null && terms.expiresAt() <= cancellation.expiresAt();
+  }
+
+  /** A transfer's id covers its expiry, so only a channel's cancellation can replace a row. */
   void add(Entry.Refusal refusal) {
-    if (byTransferId.putIfAbsent(refusal.transferId(), refusal) == null) {
-      byExpiry.add(refusal);
-      digest.add(hashRefusal(refusal));
+    Entry.Refusal earlier = byTransferId.get(refusal.transferId());
+    if (earlier != null) {
+      if (earlier.expiresAt() >= refusal.expiresAt()) {
+        return;
+      }
+      remove(earlier);
     }
+    byTransferId.put(refusal.transferId(), refusal);
+    byExpiry.add(refusal);
+    digest.add(hashRefusal(refusal));
   }
 
   void removeExpired(long blockTime) {
     while (!byExpiry.isEmpty() && byExpiry.first().expiresAt() < blockTime) {
-      Entry.Refusal expired = byExpiry.removeFirst();
-      byTransferId.remove(expired.transferId());
-      digest.remove(hashRefusal(expired));
+      remove(byExpiry.first());
     }
   }
 
   List<Entry.Refusal> toList() {
     return List.copyOf(byExpiry);
+  }
+
+  private void remove(Entry.Refusal refusal) {
+    byExpiry.remove(refusal);
+    byTransferId.remove(refusal.transferId());
+    digest.remove(hashRefusal(refusal));
   }
 
   private static Hash hashRefusal(Entry.Refusal refusal) {

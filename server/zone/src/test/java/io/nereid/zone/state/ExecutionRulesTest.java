@@ -3,9 +3,14 @@ package io.nereid.zone.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.codec.NewerVersionException;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExecutionRulesTest {
@@ -58,6 +63,38 @@ class ExecutionRulesTest {
     ZoneStateMachine replayed = new ZoneFixture(0).machine;
     zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
     assertThat(replayed.getState().getRules()).isEqualTo(ExecutionRules.V3);
+    assertThat(replayed.getState().computeDigest())
+        .isEqualTo(zone.machine.getState().computeDigest());
+  }
+
+  @Test
+  void onlyVersion4CancelsTransfers() {
+    ZoneFixture.Owner alice = zone.createOwner(100);
+    Address shop = zone.createOwner(0).address;
+    Hash head = zone.machine.getState().getChannel(alice.address).stateHash();
+    zone.rulesVersion = 3;
+    zone.consumeLedgerBlock();
+    assertThat(zone.submit(alice.sign(shop, 1, 1, head, Totals.ZERO)))
+        .isEqualTo(RefusalReason.INVALID_TOTALS);
+
+    zone.rulesVersion = 4;
+    zone.consumeLedgerBlock();
+    Submission earlyCancellation = alice.sign(shop, 1, 1, head, Totals.ZERO);
+    Submission delayedCancellation = alice.sign(shop, 1, 1, head, Totals.ZERO);
+    zone.time += 1_000;
+    Submission inFlight = alice.sign(shop, 5);
+    Submission cancellation = alice.sign(shop, 1, 1, head, Totals.ZERO);
+    // A later expiry replaces the channel's row, and an earlier one does not.
+    for (Submission submission :
+        List.of(earlyCancellation, cancellation, delayedCancellation, inFlight)) {
+      assertThat(zone.submit(submission)).isEqualTo(RefusalReason.EXPIRED);
+    }
+    assertThat(zone.submit(zone.createOwner(10).sign(shop, 5))).isEqualTo("debited");
+    zone.time++;
+    assertThat(zone.submit(alice.sign(shop, 5))).isEqualTo("debited");
+
+    ZoneStateMachine replayed = new ZoneFixture(0).machine;
+    zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
     assertThat(replayed.getState().computeDigest())
         .isEqualTo(zone.machine.getState().computeDigest());
   }

@@ -9,6 +9,7 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.channel.Cancellation;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Decoder;
@@ -182,6 +183,9 @@ final class TrafficObserver {
   private void observeOutcome(Submission submission, Outcome outcome) {
     submissions.add(submission);
     context.checker().recordOutcome(submission, outcome);
+    if (Cancellation.isCancellation(submission.opening()) && outcome instanceof Outcome.Refused) {
+      context.coverage().increment("outcome.cancellation");
+    }
     context
         .coverage()
         .increment("outcome." + outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT));
