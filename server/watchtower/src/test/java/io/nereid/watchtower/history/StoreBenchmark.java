@@ -152,8 +152,7 @@ final class StoreBenchmark {
           environment ->
               WatchtowerNode.start(
                   environment,
-                  new AcceptorEnvironment(
-                      environment.loop(), environment.network(), environment.loop()),
+                  createAcceptorEnvironment(node),
                   genesis,
                   topology,
                   StoreOptions.DEFAULT,
@@ -301,43 +300,51 @@ final class StoreBenchmark {
   }
 
   private void startNode(NodeId node, Consumer<Environment> factory) {
-    NettyEventLoop loop =
-        loops.computeIfAbsent(
-            node,
-            _ ->
-                NettyEventLoop.start(
-                    node.toString(),
-                    4,
-                    failure -> {
-                      LoggerFactory.getLogger(StoreBenchmark.class)
-                          .error("{} failed", node, failure);
-                      Runtime.getRuntime().halt(1);
-                    }));
-    Network network =
-        new Network() {
-          @Override
-          public NodeId getLocalNode() {
-            return node;
-          }
-
-          @Override
-          public void sendBytes(NodeId destination, int topicId, byte[] payload) {
-            BiConsumer<NodeId, byte[]> receiver =
-                receivers.get(new Subscription(destination, topicId));
-            if (receiver != null) {
-              getLoop(destination).execute(() -> receiver.accept(node, payload.clone()));
-            }
-          }
-
-          @Override
-          public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
-            receivers.put(new Subscription(node, topicId), receiver);
-          }
-        };
+    NettyEventLoop loop = loops.computeIfAbsent(node, _ -> startLoop(node.toString()));
     Disk disk = new LocalDisk(directory.resolve(node.toString()));
     loop.runAndWait(
         () ->
             factory.accept(
-                new Environment(loop, network, disk, new Router(), new PrometheusMetrics())));
+                new Environment(
+                    loop, createNetwork(node, loop), disk, new Router(), new PrometheusMetrics())));
+  }
+
+  private AcceptorEnvironment createAcceptorEnvironment(NodeId node) {
+    NettyEventLoop loop = startLoop(node + "-acceptor");
+    return new AcceptorEnvironment(loop, createNetwork(node, loop), getLoop(node));
+  }
+
+  private static NettyEventLoop startLoop(String name) {
+    return NettyEventLoop.start(
+        name,
+        4,
+        failure -> {
+          LoggerFactory.getLogger(StoreBenchmark.class).error("{} failed", name, failure);
+          Runtime.getRuntime().halt(1);
+        });
+  }
+
+  private Network createNetwork(NodeId node, EventLoop loop) {
+    return new Network() {
+      @Override
+      public NodeId getLocalNode() {
+        return node;
+      }
+
+      @Override
+      public void sendBytes(NodeId destination, int topicId, byte[] payload) {
+        BiConsumer<NodeId, byte[]> receiver = receivers.get(new Subscription(destination, topicId));
+        if (receiver != null) {
+          receiver.accept(node, payload);
+        }
+      }
+
+      @Override
+      public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
+        receivers.put(
+            new Subscription(node, topicId),
+            (sender, payload) -> loop.execute(() -> receiver.accept(sender, payload.clone())));
+      }
+    };
   }
 }
