@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * doublings instead of 252. Not thread-safe.
  */
 final class CachedKeyVerifier {
-  private static final int DIGITS_PER_LANE = DIGIT_COUNT / LANES;
-  private static final PointTable NEGATED_BASE_TABLE = PointTable.precomputeNegatedBase(LANES);
+  static final int DIGITS_PER_LANE = DIGIT_COUNT / LANES;
+  static final PointTable NEGATED_BASE_TABLE = PointTable.precomputeNegatedBase(LANES);
 
   private final MessageDigest sha512 = Scalars.createSha512();
   private final PointDecoder decoder = new PointDecoder();

@@ -84,12 +84,27 @@ public final class Ed25519 {
    * accepts an invalid signature with probability at most 2^-126, and never rejects a valid one.
    */
   public static boolean[] verifyBatch(byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+    requireEqualLengths(publicKeys, messages, signatures);
+    return verifier.verifyBatch(publicKeys, messages, signatures);
+  }
+
+  /**
+   * Like {@link #verifyBatch}, and faster, for keys from a set of a few hundred, such as the
+   * zones'. A new key costs several verifications, so no client may choose one.
+   */
+  public static boolean[] verifyRecurringKeys(
+      byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+    requireEqualLengths(publicKeys, messages, signatures);
+    return verifier.verifyRecurringKeys(publicKeys, messages, signatures);
+  }
+
+  private static void requireEqualLengths(
+      byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
     if (publicKeys.length != messages.length || signatures.length != messages.length) {
       throw new IllegalArgumentException(
           "publicKeys, messages and signatures must have equal lengths, but have %d, %d and %d"
               .formatted(publicKeys.length, messages.length, signatures.length));
     }
-    return verifier.verifyBatch(publicKeys, messages, signatures);
   }
 
   /**

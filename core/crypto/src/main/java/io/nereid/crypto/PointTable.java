@@ -75,18 +75,22 @@ final class PointTable {
   /** Sets each lane of {@code addend} to {@code digits[offset + lane * stride]} times its point. */
   void select(Addend addend, byte[] digits, int offset, int stride) {
     for (int lane = 0; lane < LANES; lane++) {
-      int digit = digits[offset + lane * stride];
-      int entry = lane * laneLength + Math.abs(digit) * ENTRY_LENGTH;
-      // Negation swaps Y + X with Y - X and negates T. A branch here would be unpredictable.
-      int swapOffset = (digit >> 31) & LIMBS;
-      double sign = (digit >> 31) | 1;
-      for (int limb = 0; limb < LIMBS; limb++) {
-        int index = limb * LANES + lane;
-        addend.yPlusX[index] = entries[entry + swapOffset + limb];
-        addend.yMinusX[index] = entries[entry + LIMBS - swapOffset + limb];
-        addend.twiceZ[index] = entries[entry + 2 * LIMBS + limb];
-        addend.scaledT[index] = entries[entry + 3 * LIMBS + limb] * sign;
-      }
+      selectLane(addend, lane, lane, digits[offset + lane * stride]);
+    }
+  }
+
+  /** Sets {@code lane} of {@code addend} to {@code digit} times the point of {@code sourceLane}. */
+  void selectLane(Addend addend, int lane, int sourceLane, int digit) {
+    int entry = sourceLane * laneLength + Math.abs(digit) * ENTRY_LENGTH;
+    // Negation swaps Y + X with Y - X and negates T. A branch here would be unpredictable.
+    int swapOffset = (digit >> 31) & LIMBS;
+    double sign = (digit >> 31) | 1;
+    for (int limb = 0; limb < LIMBS; limb++) {
+      int index = limb * LANES + lane;
+      addend.yPlusX[index] = entries[entry + swapOffset + limb];
+      addend.yMinusX[index] = entries[entry + LIMBS - swapOffset + limb];
+      addend.twiceZ[index] = entries[entry + 2 * LIMBS + limb];
+      addend.scaledT[index] = entries[entry + 3 * LIMBS + limb] * sign;
     }
   }
 

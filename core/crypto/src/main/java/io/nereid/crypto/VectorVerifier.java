@@ -1,7 +1,11 @@
 package io.nereid.crypto;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the fastest of the vector verifiers and a provider for each call. */
 @SuppressWarnings("ThreadLocalUsage") // A process has one instance of this class.
@@ -17,6 +21,15 @@ final class VectorVerifier implements Verifier {
 
   /** At 14 KB for a table of 8 lanes, a full cache takes 7 MB. */
   private static final int CACHE_SLOT_COUNT = 512;
+
+  /** Four times the most zones. These tables take 14 MB. */
+  private static final int MAX_RECURRING_KEYS = 1_024;
+
+  private final ThreadLocal<CachedKeyBatchVerifier> cachedKeyBatchVerifiers =
+      ThreadLocal.withInitial(CachedKeyBatchVerifier::new);
+
+  /** Unlike in {@link #cache}, no two keys compete for a slot. */
+  private final Map<ByteBuffer, PointTable> recurringKeyTables = new ConcurrentHashMap<>();
 
   private final ThreadLocal<BatchVerifier> batchVerifiers =
       ThreadLocal.withInitial(BatchVerifier::new);
@@ -64,6 +77,24 @@ final class VectorVerifier implements Verifier {
     return messages.length < MIN_BATCH_SIZE
         ? Verifier.super.verifyBatch(publicKeys, messages, signatures)
         : batchVerifiers.get().verify(publicKeys, messages, signatures);
+  }
+
+  @Override
+  public boolean[] verifyRecurringKeys(
+      byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+    return messages.length < 2
+        ? verifyBatch(publicKeys, messages, signatures)
+        : cachedKeyBatchVerifiers
+            .get()
+            .verify(publicKeys, messages, signatures, this::findRecurringTable);
+  }
+
+  private @Nullable PointTable findRecurringTable(byte[] publicKey) {
+    if (recurringKeyTables.size() > MAX_RECURRING_KEYS) {
+      recurringKeyTables.clear();
+    }
+    return recurringKeyTables.computeIfAbsent(
+        ByteBuffer.wrap(publicKey.clone()), unused -> CachedKeyVerifier.createKeyTable(publicKey));
   }
 
   /** Returns true only if every signature is valid. False decides nothing. */

@@ -19,4 +19,10 @@ interface Verifier {
     }
     return results;
   }
+
+  /** Like {@link #verifyBatch}, for keys from a small set. */
+  default boolean[] verifyRecurringKeys(
+      byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+    return verifyBatch(publicKeys, messages, signatures);
+  }
 }

@@ -60,6 +60,10 @@ final class VerificationBenchmark {
     for (int size : BATCH_SIZES) {
       scenarios.add(new Scenario("distinct keys", vector, size, i -> valid[i]));
     }
+    Verifier recurring = new VerifierTest.RecurringKeyVerifier();
+    for (int size : new int[] {2, 4, 8, 16}) {
+      scenarios.add(new Scenario("48 recurring keys", recurring, size, i -> valid[i % 48]));
+    }
     // A separate dispatcher, because a forged signature changes the algorithm of the next batches.
     Verifier attacked = new VectorVerifier(Ed25519.PROVIDER);
     for (int size : new int[] {16, 128}) {

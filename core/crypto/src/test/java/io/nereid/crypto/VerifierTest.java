@@ -46,6 +46,24 @@ class VerifierTest {
     }
   }
 
+  /** Its random cases have more keys than the verifier keeps tables for. */
+  static final class RecurringKeyVerifier implements Verifier {
+    private final Verifier vector = new VectorVerifier(Ed25519.PROVIDER);
+
+    @Override
+    public boolean checkEquation(byte[] key, byte[] message, byte[] signature) {
+      return verifyBatch(
+          new byte[][] {key, key},
+          new byte[][] {message, message},
+          new byte[][] {signature, signature})[0];
+    }
+
+    @Override
+    public boolean[] verifyBatch(byte[][] publicKeys, byte[][] messages, byte[][] signatures) {
+      return vector.verifyRecurringKeys(publicKeys, messages, signatures);
+    }
+  }
+
   private static final ThreadLocal<BucketVerifier> BUCKET_VERIFIERS =
       ThreadLocal.withInitial(BucketVerifier::new);
 
@@ -70,6 +88,7 @@ class VerifierTest {
                 areAllValid(List.of(new SignatureCase("single", key, message, signature, true)))),
         named("small batch", smallBatchVerifier),
         named("cached key", cachedKeyVerifier),
+        named("recurring keys", new RecurringKeyVerifier()),
         named("vector dispatch", new VectorVerifier(Ed25519.PROVIDER)));
   }
 

@@ -57,4 +57,12 @@ public final class SignatureBatch {
         messages.toArray(byte[][]::new),
         signatures.toArray(byte[][]::new));
   }
+
+  /** Like {@link #verify}, if every key is a zone's. See {@link Ed25519#verifyRecurringKeys}. */
+  public boolean[] verifyRecurringKeys() {
+    return Ed25519.verifyRecurringKeys(
+        keys.toArray(byte[][]::new),
+        messages.toArray(byte[][]::new),
+        signatures.toArray(byte[][]::new));
+  }
 }

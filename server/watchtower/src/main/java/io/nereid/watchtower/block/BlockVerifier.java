@@ -92,14 +92,12 @@ public final class BlockVerifier {
   }
 
   private List<@Nullable DecodedBlock> verifyBatch(List<Job> batch) {
-    boolean[] signed =
-        SignatureBatch.verifyGroups(
-            batch,
-            (job, signatures) -> {
-              SignedHeader header = DecodedBlock.decodeHeader(job.payload.array());
-              signatures.add(
-                  job.key, Domain.BLOCK_HEADER.encode(header.header()), header.signature());
-            });
+    SignatureBatch signatures = new SignatureBatch();
+    for (Job job : batch) {
+      SignedHeader header = DecodedBlock.decodeHeader(job.payload.array());
+      signatures.add(job.key, Domain.BLOCK_HEADER.encode(header.header()), header.signature());
+    }
+    boolean[] signed = signatures.verifyRecurringKeys();
     List<@Nullable DecodedBlock> blocks = new ArrayList<>();
     for (int i = 0; i < signed.length; i++) {
       blocks.add(decodeBlock(batch.get(i).payload.array(), signed[i]));
