@@ -25,16 +25,23 @@ final class MemoryTable implements EntrySource {
   private final RecordArray records;
   private int[] links;
 
-  /** Open addressing; a slot holds one more than the index of its key's last record. */
+  /**
+   * Open addressing. A slot holds one more than the index of its key's last record, and above that
+   * a tag of the key, which saves the cache miss for most other keys' records.
+   */
   private int[] slots;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRecords}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
 
   private int keyCount;
 
   MemoryTable(int expectedRecords) {
-    int capacity = Integer.highestOneBit(Math.max(expectedRecords, INITIAL_CAPACITY));
-    records = new RecordArray(capacity + capacity / 4);
-    links = new int[(capacity + capacity / 4) * LINK_COUNT];
-    slots = new int[2 * capacity];
+    int capacity = Math.max(expectedRecords + expectedRecords / 8, INITIAL_CAPACITY);
+    records = new RecordArray(capacity);
+    links = new int[capacity * LINK_COUNT];
+    slots = new int[2 * Integer.highestOneBit(capacity + capacity / 4)];
   }
 
   synchronized int size() {
@@ -43,6 +50,7 @@ final class MemoryTable implements EntrySource {
 
   /** Adds {@code batch} atomically. The sequences of each key must ascend. */
   synchronized void addAll(RecordArray batch) {
+    prefetchRecords(batch);
     for (int i = 0; i < batch.size(); i++) {
       if (keyCount * 3L > slots.length * 2L) {
         growSlots();
@@ -53,9 +61,27 @@ final class MemoryTable implements EntrySource {
       }
       records.addFrom(batch, i);
       int slot = findSlot(batch.getKeyHigh(i), batch.getKeyLow(i));
-      linkRecord(index, slots[slot] - 1);
-      slots[slot] = index + 1;
+      linkRecord(index, getIndex(slots[slot]));
+      slots[slot] = getTag(batch.getKeyHigh(i)) | (index + 1);
     }
+  }
+
+  /** Independent loads overlap their cache misses, which the insertions would take one by one. */
+  private void prefetchRecords(RecordArray batch) {
+    long sum = 0;
+    for (int i = 0; i < batch.size(); i++) {
+      int index = Math.max(0, getIndex(slots[batch.getKeyLow(i) & (slots.length - 1)]));
+      sum += records.getKeyHigh(index) + getLink(index, SKIP);
+    }
+    prefetchedSum = sum;
+  }
+
+  private static int getIndex(int slotValue) {
+    return (slotValue & (MAX_RECORDS - 1)) - 1;
+  }
+
+  private static int getTag(long keyHigh) {
+    return (int) keyHigh & -MAX_RECORDS;
   }
 
   private void linkRecord(int index, int previous) {
@@ -142,14 +168,15 @@ final class MemoryTable implements EntrySource {
   }
 
   private int findLast(IndexKey key) {
-    return slots[findSlot(key.high(), key.low())] - 1;
+    return getIndex(slots[findSlot(key.high(), key.low())]);
   }
 
   private int findSlot(long keyHigh, int keyLow) {
     int slot = keyLow & (slots.length - 1);
     while (slots[slot] != 0
-        && (records.getKeyHigh(slots[slot] - 1) != keyHigh
-            || records.getKeyLow(slots[slot] - 1) != keyLow)) {
+        && ((slots[slot] & -MAX_RECORDS) != getTag(keyHigh)
+            || records.getKeyHigh(getIndex(slots[slot])) != keyHigh
+            || records.getKeyLow(getIndex(slots[slot])) != keyLow)) {
       slot = (slot + 1) & (slots.length - 1);
     }
     return slot;
@@ -160,7 +187,8 @@ final class MemoryTable implements EntrySource {
     slots = new int[2 * oldSlots.length];
     for (int value : oldSlots) {
       if (value != 0) {
-        slots[findSlot(records.getKeyHigh(value - 1), records.getKeyLow(value - 1))] = value;
+        slots[findSlot(records.getKeyHigh(getIndex(value)), records.getKeyLow(getIndex(value)))] =
+            value;
       }
     }
   }
