@@ -140,6 +140,9 @@ class AccessControlIT {
         assertThatThrownBy(() -> queryCredits(peer)).isInstanceOf(IOException.class);
       }
     }
+    try (RawPeer peer = connect(WATCHTOWER, true, hasForeignCertificate ? foreign : null)) {
+      assertThatThrownBy(() -> queryCredits(peer)).isInstanceOf(IOException.class);
+    }
   }
 
   @Test
@@ -206,12 +209,11 @@ class AccessControlIT {
             .encode(new SignedBlock(header.sign(cluster.getZoneKey(0)), entries));
     for (NodeId caller : List.of(OTHER_REPLICA, OTHER_WATCHTOWER, OWN_REPLICA)) {
       assertThat(isRetired(0)).isFalse();
-      try (RawPeer peer = connect(WATCHTOWER, readCredentials(caller))) {
+      try (RawPeer peer = connect(WATCHTOWER, true, readCredentials(caller))) {
         peer.sendFrame(ReleaseTopics.BLOCKS.id(), block);
-        queryCredits(peer);
+        long height = readLedgerHead().getHeight();
+        waitUntil(() -> readLedgerHead().getHeight() > height + 5);
       }
-      long height = readLedgerHead().getHeight();
-      waitUntil(() -> readLedgerHead().getHeight() > height + 5);
     }
     waitUntil(() -> isRetired(0));
   }
@@ -220,7 +222,7 @@ class AccessControlIT {
       NodeId server, int topicId, byte[] request, int replyTopicId, NodeId member, NodeId outsider)
       throws Exception {
     for (NodeId caller : List.of(outsider, member)) {
-      try (RawPeer peer = connect(server, readCredentials(caller))) {
+      try (RawPeer peer = connect(server, server == WATCHTOWER, readCredentials(caller))) {
         peer.sendFrame(topicId, request);
         assertThat(peer.readFrame(replyTopicId, caller == member ? TIMEOUT : SILENCE).isPresent())
             .as("an answer to %s", caller)
@@ -242,9 +244,16 @@ class AccessControlIT {
 
   private static RawPeer connect(NodeId node, @Nullable TlsCredentials credentials)
       throws Exception {
+    return connect(node, false, credentials);
+  }
+
+  /** With {@code usesLane}, the connection goes to a watchtower's acceptor. */
+  private static RawPeer connect(
+      NodeId node, boolean usesLane, @Nullable TlsCredentials credentials) throws Exception {
     ClientConfig network = cluster.getClientConfig();
     X509Certificate authority = Pem.parseCertificate(network.caCertificate());
-    return new RawPeer(network.topology().getNode(node), networkId, authority, credentials);
+    return new RawPeer(
+        network.topology().getNode(node), usesLane, networkId, authority, credentials);
   }
 
   private static TlsCredentials readCredentials(NodeId node) throws IOException {

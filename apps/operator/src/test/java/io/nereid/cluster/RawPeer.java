@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection to a node's peer port, which presents any certificate or none. */
 final class RawPeer implements AutoCloseable {
+  private static final int LANE_MARKER = 1;
   private static final int GREETING_MARKER = -2;
   private static final long PROCESS_ID = 1;
   private static final int FRAME_HEADER_BYTES = Byte.BYTES + 2 * Short.BYTES;
@@ -36,6 +37,7 @@ final class RawPeer implements AutoCloseable {
 
   RawPeer(
       Topology.Node node,
+      boolean usesLane,
       Hash networkId,
       X509Certificate authority,
       @Nullable TlsCredentials credentials)
@@ -58,7 +60,11 @@ final class RawPeer implements AutoCloseable {
     keys.init(store, password);
     SSLContext context = SSLContext.getInstance("TLSv1.3");
     context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
-    socket = context.getSocketFactory().createSocket(node.host(), node.peerPort());
+    Socket plain = new Socket(node.host(), node.peerPort());
+    if (usesLane) {
+      plain.getOutputStream().write(LANE_MARKER);
+    }
+    socket = context.getSocketFactory().createSocket(plain, node.host(), node.peerPort(), true);
   }
 
   void sendFrame(int topicId, byte[] payload) throws IOException {

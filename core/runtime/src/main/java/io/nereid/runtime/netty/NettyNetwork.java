@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,10 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private long sentBytes;
   private long droppedMessages;
   private long handshakeCount;
+
+  // A lane's problems at its last tick, for the health checks on the main network's loop.
+  private volatile @Nullable String laneIncompatibility;
+  private volatile @Nullable String laneStalls;
 
   /** Creates the network of the node that {@code credentials} name. */
   public NettyNetwork(
@@ -173,8 +178,17 @@ public final class NettyNetwork extends MultiplexedNetwork {
         "Peers with a responsive connection.",
         () -> peers.values().stream().filter(peer -> peer.isConnected(loop.nanoTime())).count());
     metrics.registerHealthCheck(
-        HealthCheck.PEER_INCOMPATIBLE, () -> findProblem(Peer::findIncompatibility));
-    metrics.registerHealthCheck(HealthCheck.PEER_STALLING, () -> findProblem(Peer::findStalls));
+        HealthCheck.PEER_INCOMPATIBLE,
+        () -> findProblem(Peer::findIncompatibility, it -> it.laneIncompatibility));
+    metrics.registerHealthCheck(
+        HealthCheck.PEER_STALLING, () -> findProblem(Peer::findStalls, it -> it.laneStalls));
+  }
+
+  private @Nullable String findProblem(
+      BiFunction<Peer, Long, @Nullable String> check,
+      Function<NettyNetwork, @Nullable String> laneProblem) {
+    String problem = findProblem(check);
+    return problem == null && lane != null ? laneProblem.apply(lane) : problem;
   }
 
   private @Nullable String findProblem(BiFunction<Peer, Long, @Nullable String> check) {
@@ -304,6 +318,10 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private void onTick() {
     long now = loop.nanoTime();
     peers.values().forEach(peer -> peer.onTick(now));
+    if (isLane) {
+      laneIncompatibility = findProblem(Peer::findIncompatibility);
+      laneStalls = findProblem(Peer::findStalls);
+    }
   }
 
   private static Map<NodeId, Topology.Node> indexByName(Topology topology) {

@@ -3,10 +3,12 @@ package io.nereid.runtime.netty;
 import static io.nereid.runtime.netty.NettyFixture.AUTHORITY;
 import static io.nereid.runtime.netty.NettyFixture.issue;
 import static io.nereid.runtime.netty.NettyFixture.takeNext;
+import static io.nereid.runtime.netty.NettyFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.metrics.PrometheusMetrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.tls.TlsCredentials;
@@ -96,6 +98,24 @@ class NetworkLaneTest {
     reconfigureWatchtower(Set.of(replicaCredentials.certificate().getSerialNumber()));
 
     assertThat(takeNext(disconnectedPeers)).isEqualTo(REPLICA);
+  }
+
+  @Test
+  void mainNetworkReportsAProblemOfItsLane() throws Exception {
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    watchtower.registerMetrics(metrics);
+    NettyNetwork foreign =
+        new NettyNetwork(replicaLoop, replicaCredentials, topology, new Hash(1, 1, 1, 1));
+    foreign.openSharedLane(Set.of(LANE_TOPIC));
+
+    replicaLoop.runAndWait(() -> foreign.sendBytes(WATCHTOWER, LANE_TOPIC, new byte[1]));
+
+    waitUntil(
+        () ->
+            mainLoop
+                .call(metrics.getHealthChecks()::listFailures)
+                .toString()
+                .contains("peer_incompatible"));
   }
 
   private void reconfigureWatchtower(Set<BigInteger> revokedSerials) {
