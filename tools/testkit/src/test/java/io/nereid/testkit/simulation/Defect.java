@@ -74,7 +74,7 @@ enum Defect {
       case WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC ->
           List.of(
               new CodePatch(
-                  WATCHTOWER + "store.quorum.ZoneStore",
+                  WATCHTOWER + "acceptor.ZoneStore",
                   "appendBlocks",
                   "flush",
                   Defect::runCallbackAtOnce));
@@ -190,7 +190,7 @@ enum Defect {
       case STALE_WATCHTOWER_READ ->
           List.of(
               new CodePatch(
-                  WATCHTOWER + "store.endpoint.ReadBarrier",
+                  WATCHTOWER + "history.endpoint.ReadBarrier",
                   "advanceRounds",
                   "getReleasedHeight",
                   (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));
@@ -201,7 +201,7 @@ enum Defect {
           // Every read joins the queue of one priority.
           List.of(
               new CodePatch(
-                  WATCHTOWER + "store.read.ReadPool",
+                  WATCHTOWER + "history.read.ReadPool",
                   "read",
                   "get",
                   (code, call) ->
