@@ -8,7 +8,7 @@ info:
 
     Only a zone's leader answers for channels. Another replica answers `not_leader`, with `leader_url` if it
     knows the leader. Bodies are limited to 1 MiB, and a single transfer to 16 KiB. An authorized read, except a stream, returns the byte 01 and the
-    binary encoding if `Accept` is `application/vnd.nereid.batch`.
+    binary encoding if `Accept` is `application/vnd.nereid.batch`. A page also has a compact encoding, `application/vnd.nereid.page`.
 
     A read at any node reflects every final transfer, or fails. Two response headers mark the exceptions:
     `nereid-consistency: stale` answers `consistency=stale` at a watchtower, and `nereid-finality: unknown` says that
@@ -161,6 +161,7 @@ paths:
           description: Success
           content:
             application/json: { schema: { $ref: 'schemas.json#/StatePage' } }
+            application/vnd.nereid.page: {}
         default: { $ref: '#/components/responses/Error' }
   /v1/channels/{address}/credits:
     get:
@@ -181,6 +182,7 @@ paths:
           description: Success
           content:
             application/json: { schema: { $ref: 'schemas.json#/CreditPage' } }
+            application/vnd.nereid.page: {}
         default: { $ref: '#/components/responses/Error' }
   /v1/channels/{address}/states/stream:
     get:

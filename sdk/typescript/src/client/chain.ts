@@ -123,8 +123,8 @@ export class Chain<E extends ChainEntry> {
     const path = `${this.format.path}?${formatQuery(from, limit, options)}`;
     const { verified, headSequence } = await this.endpoint.runCall(options, async (signal) => {
       let isMarked = true;
-      const { records, headSequence } = await this.endpoint.read(
-        this.format.pageCodec,
+      const { records, headSequence } = await this.endpoint.readPage(
+        this.format.decodePage,
         path,
         signal,
         (headers) => {

@@ -1,6 +1,7 @@
 import { type Address, parseAddress } from '../encoding/address.js';
 import type { Codec } from '../encoding/codec.js';
 import { NereidError } from '../errors.js';
+import { COMPACT_PAGE_MEDIA_TYPE } from '../protocol/compact-page.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { type Delegation, signReadRequest } from '../protocol/signing.js';
 import { type CallOptions, linkSignals } from './deadline.js';
@@ -55,15 +56,22 @@ export class ChannelEndpoint {
     }
   }
 
-  read<T>(
-    codec: Codec<T>,
-    subpath: string,
-    signal: AbortSignal | undefined,
-    onHeaders?: NodeRequest['onHeaders'],
-  ): Promise<T> {
+  read<T>(codec: Codec<T>, subpath: string, signal: AbortSignal | undefined): Promise<T> {
     return this.#sendAuthorized(this.nodes, signal, (authorization) => {
       const headers = { authorization, accept: BINARY_MEDIA_TYPE };
-      return this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal, onHeaders });
+      return this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal });
+    });
+  }
+
+  readPage<T>(
+    decodePage: (body: Uint8Array) => T,
+    subpath: string,
+    signal: AbortSignal | undefined,
+    onHeaders: NodeRequest['onHeaders'],
+  ): Promise<T> {
+    return this.#sendAuthorized(this.nodes, signal, (authorization) => {
+      const headers = { authorization, accept: COMPACT_PAGE_MEDIA_TYPE };
+      return this.nodes.fetchValue(decodePage, { path: this.#getPath(subpath), headers, signal, onHeaders });
     });
   }
 

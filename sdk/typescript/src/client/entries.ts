@@ -1,9 +1,10 @@
 // The elements of a channel's two chains, as the SDK returns them after verification.
 import type { Address } from '../encoding/address.js';
-import type { Codec } from '../encoding/codec.js';
+import { type Codec, decodeVersioned } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 import { CreditPage, StatePage } from '../protocol/api-types.js';
 import { CreditRecord, type Receipt, StateRecord } from '../protocol/channel-types.js';
+import { expandCreditPage, expandStatePage } from '../protocol/compact-page.js';
 import { hashCreditState } from '../protocol/hashes.js';
 import type { Verifier } from '../protocol/verifier.js';
 
@@ -49,14 +50,17 @@ export interface Credit extends ChainEntry {
 export interface ChainFormat<R, E extends ChainEntry> {
   readonly path: string;
   readonly recordCodec: Codec<R>;
-  readonly pageCodec: Codec<{ readonly records: readonly R[]; readonly headSequence: bigint }>;
+  readonly decodePage: (body: Uint8Array) => {
+    readonly records: readonly R[];
+    readonly headSequence: bigint;
+  };
   verifyRecord(verifier: Verifier, record: R): Promise<E>;
 }
 
 export const DEBIT_CHAIN: ChainFormat<StateRecord, Debit> = {
   path: '/states',
   recordCodec: StateRecord,
-  pageCodec: StatePage,
+  decodePage: (body) => decodeVersioned(StatePage, expandStatePage(body)),
   async verifyRecord(verifier, record) {
     const { debit } = record.state;
     const { sequence, sender, recipient, amount, reference, nextStateHash, priorStateHash } =
@@ -90,7 +94,7 @@ export function buildReceipt(
 export const CREDIT_CHAIN: ChainFormat<CreditRecord, Credit> = {
   path: '/credits',
   recordCodec: CreditRecord,
-  pageCodec: CreditPage,
+  decodePage: (body) => decodeVersioned(CreditPage, expandCreditPage(body)),
   async verifyRecord(verifier, record) {
     const {
       source,

@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.CompactPage;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.CreditState;
@@ -80,7 +81,7 @@ public abstract sealed class Chain<R> {
 
   abstract void verifySignatures(EvidenceVerifier verifier, R record);
 
-  abstract Page<R> decodePage(byte[] body, boolean binary, boolean isFinalityUnknown);
+  abstract Page<R> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown);
 
   final R decodeRecord(byte[] json) {
     return Json.decode(json, recordType);
@@ -90,10 +91,6 @@ public abstract sealed class Chain<R> {
   @Override
   public final String toString() {
     return name;
-  }
-
-  private static <P> P decode(byte[] body, boolean binary, Class<P> type) {
-    return binary ? Codec.of(type).withVersion(1).decode(body) : Json.decode(body, type);
   }
 
   private static final class States extends Chain<StateRecord> {
@@ -134,8 +131,8 @@ public abstract sealed class Chain<R> {
     }
 
     @Override
-    Page<StateRecord> decodePage(byte[] body, boolean binary, boolean isFinalityUnknown) {
-      StatePage page = Chain.decode(body, binary, StatePage.class);
+    Page<StateRecord> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown) {
+      StatePage page = isCompact ? CompactPage.STATES.decode(body) : Json.decode(body, StatePage.class);
       return new Page<>(page.states(), page.headSequence(), isFinalityUnknown);
     }
   }
@@ -181,8 +178,8 @@ public abstract sealed class Chain<R> {
     }
 
     @Override
-    Page<CreditRecord> decodePage(byte[] body, boolean binary, boolean isFinalityUnknown) {
-      CreditPage page = Chain.decode(body, binary, CreditPage.class);
+    Page<CreditRecord> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown) {
+      CreditPage page = isCompact ? CompactPage.CREDITS.decode(body) : Json.decode(body, CreditPage.class);
       return new Page<>(page.credits(), page.headSequence(), isFinalityUnknown);
     }
   }

@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.CompactPage;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
@@ -321,12 +322,12 @@ public final class ChannelReader {
                 body ->
                     chain.decodePage(
                         body,
-                        BatchFormat.CONTENT_TYPE.equals(headers.get("content-type")),
+                        CompactPage.CONTENT_TYPE.equals(headers.get("content-type")),
                         "unknown".equals(headers.get("nereid-finality"))));
     return sendAuthorized(
             () -> {
               HttpRequest request =
-                  createRequest(getPath("/" + chain), query, BatchFormat.CONTENT_TYPE);
+                  createRequest(getPath("/" + chain), query, CompactPage.CONTENT_TYPE);
               return new RetryingCall<>(servers, request, readerFactory)
                   .start(deadline.getRemaining());
             },
