@@ -97,7 +97,10 @@ class CompactPageTest {
     assertThat(format.decode(compact)).isEqualTo(page);
     return page instanceof StatePage statePage
         ? new Case(
-            name, "states", new Bytes(Codec.of(StatePage.class).encode(statePage)), new Bytes(compact))
+            name,
+            "states",
+            new Bytes(Codec.of(StatePage.class).encode(statePage)),
+            new Bytes(compact))
         : new Case(
             name,
             "credits",

@@ -1,6 +1,7 @@
 package io.nereid.gateway;
 
 import io.nereid.peer.gateway.GatewayTopics;
+import io.nereid.peer.watchtower.PageReader;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.Environment;
@@ -33,6 +34,7 @@ final class Backends {
   private final List<Zone> zones;
   private final EventLoop loop;
   private final Calls calls;
+  private final PageReader pages;
   private final Backend ledger;
   private final Backend ledgerHead;
   private final Backend ledgerFollowers;
@@ -41,6 +43,7 @@ final class Backends {
   Backends(Environment env, Topology topology) {
     this.loop = env.loop();
     this.calls = new Calls(env, this::onNotice);
+    this.pages = new PageReader(env, topology);
     List<NodeId> pool = topology.listNames(NodeId.Role.WATCHTOWER);
     ledger = add("the ledger", List.of(NodeId.LEDGER), 0, Backend.Timing.LONG);
     ledgerHead = add("the ledger", List.of(NodeId.LEDGER), 0, Backend.Timing.BRIEF);
@@ -71,6 +74,10 @@ final class Backends {
 
   int countSubscribers() {
     return sessions.stream().mapToInt(GroupSession::countSubscribers).sum();
+  }
+
+  PageReader getPages() {
+    return pages;
   }
 
   Backend getLedger() {

@@ -42,6 +42,11 @@ final class Front {
   /** Runs {@code operation} at {@code backend}, and replies its encoded result. */
   <A> void call(Backend backend, Operation<A, ?> operation, A arguments, Reply<Bytes> reply) {
     Bytes encoded = new Bytes(operation.argumentCodec().encode(arguments));
+    callAtCore(operation, relay -> backend.call(operation, encoded, relay), reply);
+  }
+
+  /** Runs {@code call} on the core loop, where it replies the result of {@code operation}. */
+  void callAtCore(Operation<?, ?> operation, Consumer<Reply<Bytes>> call, Reply<Bytes> reply) {
     Reply<Bytes> relay =
         new Reply<>() {
           @Override
@@ -64,7 +69,7 @@ final class Front {
             fromCore.post(() -> reply.fail(error));
           }
         };
-    toCore.post(() -> backend.call(operation, encoded, relay));
+    toCore.post(() -> call.accept(relay));
   }
 
   /** Like {@link #call}, with a decoded result. */

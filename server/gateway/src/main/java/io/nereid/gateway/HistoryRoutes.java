@@ -3,16 +3,17 @@ package io.nereid.gateway;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChannelRead;
 import io.nereid.peer.api.HistoryOperations;
+import io.nereid.peer.api.HistoryOperations.PageRead;
 import io.nereid.peer.api.Operation;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpRequest;
 import java.util.List;
-import java.util.function.Function;
 
 /** The reads of a channel's history, on one of a gateway's loops. Owned by that loop. */
 final class HistoryRoutes {
@@ -25,46 +26,80 @@ final class HistoryRoutes {
   }
 
   void addTo(Routes routes) {
-    addRead(routes, HistoryOperations.READ_STATES, HistoryOperations.PageRead::history);
-    addRead(routes, HistoryOperations.READ_CREDITS, HistoryOperations.PageRead::history);
-    addRead(routes, HistoryOperations.READ_EVIDENCE, read -> read);
+    for (ChainName chain : ChainName.values()) {
+      routes.addRead(
+          getOperation(chain),
+          page -> page.history().read(),
+          (request, page, reply) ->
+              readPage(selectSource(request, page.history()), chain, page, reply));
+    }
+    routes.addRead(
+        HistoryOperations.READ_EVIDENCE,
+        HistoryOperations.HistoryRead::read,
+        (request, read, reply) ->
+            front.call(selectSource(request, read), HistoryOperations.READ_EVIDENCE, read, reply));
   }
 
   /** Reads the records that a stream has missed. */
   void readRecords(
       ReadAuthorization token, ChainName chain, long from, int limit, Reply<List<?>> reply) {
     Address channel = token.request().channel();
-    Backend leader = backends.getZone(channel.zone()).replicas();
-    HistoryOperations.PageRead read =
-        new HistoryOperations.PageRead(
+    readPage(
+        backends.getZone(channel.zone()).replicas(),
+        chain,
+        new PageRead(
             new HistoryOperations.HistoryRead(new ChannelRead(channel, token), false),
             new PageQuery(channel, from, limit, null),
-            true);
-    if (chain == ChainName.STATES) {
-      front.fetch(
-          leader,
-          HistoryOperations.READ_STATES,
-          read,
-          reply.continueWith(page -> reply.succeed(page.states())));
+            true),
+        reply.continueWith(
+            page ->
+                reply.succeed(
+                    chain == ChainName.STATES
+                        ? HistoryOperations.READ_STATES.decodeResult(page).states()
+                        : HistoryOperations.READ_CREDITS.decodeResult(page).credits())));
+  }
+
+  private static Operation<PageRead, ?> getOperation(ChainName chain) {
+    return chain == ChainName.STATES
+        ? HistoryOperations.READ_STATES
+        : HistoryOperations.READ_CREDITS;
+  }
+
+  /** Of a leader's page, only the head comes from the leader, unless the read is a lookup. */
+  private void readPage(Backend source, ChainName chain, PageRead page, Reply<Bytes> reply) {
+    Operation<PageRead, ?> operation = getOperation(chain);
+    if (page.query().isLookup()
+        || !source.equals(backends.getZone(page.query().channel().zone()).replicas())) {
+      front.call(source, operation, page, reply);
     } else {
-      front.fetch(
-          leader,
-          HistoryOperations.READ_CREDITS,
-          read,
-          reply.continueWith(page -> reply.succeed(page.credits())));
+      front.callAtCore(operation, relay -> readHeadAndPage(source, chain, page, relay), reply);
     }
   }
 
-  private <A> void addRead(
-      Routes routes,
-      Operation<A, ?> operation,
-      Function<A, HistoryOperations.HistoryRead> getRead) {
-    routes.addRead(
-        operation,
-        getRead.andThen(HistoryOperations.HistoryRead::read),
-        (request, arguments, reply) ->
-            front.call(
-                selectSource(request, getRead.apply(arguments)), operation, arguments, reply));
+  /** Runs on the core loop. */
+  private void readHeadAndPage(Backend leader, ChainName chain, PageRead page, Reply<Bytes> reply) {
+    ChannelRead read = page.history().read();
+    Runnable readAtLeader = () -> call(leader, getOperation(chain), page, reply);
+    call(
+        leader,
+        HistoryOperations.READ_HEAD,
+        read,
+        reply.continueWith(
+            head ->
+                backends
+                    .getPages()
+                    .readPage(
+                        chain,
+                        page.query(),
+                        read.token(),
+                        HistoryOperations.READ_HEAD.decodeResult(head),
+                        reply,
+                        readAtLeader)));
+  }
+
+  private static <A> void call(
+      Backend backend, Operation<A, ?> operation, A arguments, Reply<Bytes> reply) {
+    backend.call(operation, new Bytes(operation.argumentCodec().encode(arguments)), reply);
   }
 
   /** The watchtowers serve history to a reader who accepts stale data, and for a silent zone. */

@@ -5,7 +5,6 @@ import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -132,7 +131,8 @@ public abstract sealed class Chain<R> {
 
     @Override
     Page<StateRecord> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown) {
-      StatePage page = isCompact ? CompactPage.STATES.decode(body) : Json.decode(body, StatePage.class);
+      StatePage page =
+          isCompact ? CompactPage.STATES.decode(body) : Json.decode(body, StatePage.class);
       return new Page<>(page.states(), page.headSequence(), isFinalityUnknown);
     }
   }
@@ -179,7 +179,8 @@ public abstract sealed class Chain<R> {
 
     @Override
     Page<CreditRecord> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown) {
-      CreditPage page = isCompact ? CompactPage.CREDITS.decode(body) : Json.decode(body, CreditPage.class);
+      CreditPage page =
+          isCompact ? CompactPage.CREDITS.decode(body) : Json.decode(body, CreditPage.class);
       return new Page<>(page.credits(), page.headSequence(), isFinalityUnknown);
     }
   }

@@ -1,12 +1,11 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.api.CompactPage;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CompactPage;
 import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.Outcome;

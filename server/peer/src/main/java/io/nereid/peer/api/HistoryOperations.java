@@ -3,9 +3,12 @@ package io.nereid.peer.api;
 import io.nereid.peer.api.Operation.Priority;
 import io.nereid.peer.api.Route.Renderer;
 import io.nereid.protocol.api.ChannelEvidence;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.CompactPage;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
@@ -19,7 +22,7 @@ public final class HistoryOperations {
           .withRoute(
               "GET",
               "/v1/channels/{address}/states",
-              Renderer.ofRead(StatePage.class),
+              createRenderer(StatePage.class, CompactPage.STATES),
               PageRead::parseStates);
 
   public static final Operation<PageRead, CreditPage> READ_CREDITS =
@@ -27,7 +30,7 @@ public final class HistoryOperations {
           .withRoute(
               "GET",
               "/v1/channels/{address}/credits",
-              Renderer.ofRead(CreditPage.class),
+              createRenderer(CreditPage.class, CompactPage.CREDITS),
               PageRead::parseCredits);
 
   public static final Operation<HistoryRead, ChannelEvidence> READ_EVIDENCE =
@@ -37,6 +40,10 @@ public final class HistoryOperations {
               "/v1/channels/{address}/evidence",
               Renderer.ofRead(ChannelEvidence.class),
               HistoryRead::parse);
+
+  /** The read of the channel that precedes a page, which an overloaded leader refuses first. */
+  public static final Operation<ChannelRead, ChannelView> READ_HEAD =
+      Operation.of(23, Priority.HISTORY, ChannelRead.class, ChannelView.class);
 
   /** A read that a watchtower may answer from its own copy if {@code acceptsStale}. */
   public record HistoryRead(ChannelRead read, boolean acceptsStale) {
@@ -79,4 +86,12 @@ public final class HistoryOperations {
   }
 
   private HistoryOperations() {}
+
+  private static <P> Renderer createRenderer(Class<P> type, CompactPage<P> compact) {
+    Renderer other = Renderer.ofRead(type);
+    return (request, page) ->
+        CompactPage.CONTENT_TYPE.equals(request.headers().get("accept"))
+            ? new Route.Content(CompactPage.CONTENT_TYPE, new Bytes(compact.compress(page.array())))
+            : other.render(request, page);
+  }
 }

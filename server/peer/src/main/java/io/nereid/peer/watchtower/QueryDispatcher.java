@@ -56,6 +56,7 @@ final class QueryDispatcher {
   /** When each watchtower last refused an attempt or missed its timeout. */
   private final Map<NodeId, Long> failureNanos = new HashMap<>();
 
+  private final Map<NodeId, Long> responseNanos = new HashMap<>();
   private long nextRequestId;
 
   QueryDispatcher(EventLoop loop, Network network) {
@@ -112,7 +113,15 @@ final class QueryDispatcher {
     call.startRound();
   }
 
+  /** Returns whether one of {@code watchtowers} has answered or refused any query since then. */
+  boolean hasResponseSince(List<NodeId> watchtowers, long startNanos) {
+    return watchtowers.stream()
+        .map(responseNanos::get)
+        .anyMatch(nanos -> nanos != null && nanos - startNanos >= 0);
+  }
+
   private void receiveResponse(NodeId sender, Response response) {
+    responseNanos.put(sender, loop.nanoTime());
 
     Call<?> call = calls.get(response.requestId());
     if (call != null && call.watchtowers.contains(sender)) {
@@ -166,7 +175,7 @@ final class QueryDispatcher {
     }
 
     void startRound() {
-      // A zone's queries start at the same watchtower, whose block cache is then warm.
+      // A zone's queries start at the same watchtower, whose page cache is then warm.
       List<NodeId> suspects = new ArrayList<>();
       for (int i = 0; i < watchtowers.size(); i++) {
         NodeId watchtower = watchtowers.get((request.zone() + i) % watchtowers.size());

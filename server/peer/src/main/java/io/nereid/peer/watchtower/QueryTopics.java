@@ -1,7 +1,9 @@
 package io.nereid.peer.watchtower;
 
+import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
@@ -18,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests to watchtowers, each with one response. */
 public final class QueryTopics {
-  public static final Topic<Request> REQUESTS = Topic.of(33, Request.class);
+  /** A gateway may ask only for an {@link OwnerPage}. */
+  public static final Topic<Request> REQUESTS = Topic.ofGateways(33, Request.class);
+
   public static final Topic<Response> RESPONSES = Topic.of(34, Response.class);
 
   public static final Codec<StatePage> STATE_PAGE = Codec.of(StatePage.class);
@@ -63,6 +67,26 @@ public final class QueryTopics {
   /** {@link #CREDIT_PAGE}. */
   @Variant(2)
   public record Credits(PageQuery page, long minHeight) implements Query {}
+
+  /**
+   * {@link #STATE_PAGE} or {@link #CREDIT_PAGE} of the token's channel, as of {@code headSequence}.
+   * The answer has no bytes if the token is invalid or revoked, or the page is not indexed yet.
+   */
+  @Variant(36)
+  public record OwnerPage(
+      ReadAuthorization token,
+      ChainName chain,
+      long from,
+      int limit,
+      long headSequence,
+      long minHeight)
+      implements Query {
+    public OwnerPage {
+      Ranges.require("head_sequence", headSequence, 1, StatePage.MAX_SEQUENCE);
+      Ranges.require("from", from, 1, headSequence);
+      Ranges.require("limit", limit, 1, PageQuery.MAX_LIMIT);
+    }
+  }
 
   /** {@link #DEBIT_SEGMENTS}. */
   @Variant(3)

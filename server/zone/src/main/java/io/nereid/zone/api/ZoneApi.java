@@ -6,6 +6,7 @@ import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.ChannelRead;
 import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.api.HistoryOperations;
 import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.PageQuery;
@@ -69,13 +70,15 @@ public final class ZoneApi implements ChannelHistory {
     ChannelReads reads =
         new ChannelReads(context.env().loop(), service, context.genesis().computeNetworkId(), this);
     reads.addBatchRead(this::readChannels);
-    reads.addRead(
-        ZoneOperations.READ_CHANNEL,
-        read -> read,
-        (read, reply) ->
-            readChannels(
-                List.of(read.channel()),
-                reply.continueWith(views -> reply.succeed(views.getFirst()))));
+    for (var operation : List.of(ZoneOperations.READ_CHANNEL, HistoryOperations.READ_HEAD)) {
+      reads.addRead(
+          operation,
+          read -> read,
+          (read, reply) ->
+              readChannels(
+                  List.of(read.channel()),
+                  reply.continueWith(views -> reply.succeed(views.getFirst()))));
+    }
     reads.addRead(
         ZoneOperations.READ_TITLE_PROOF,
         read -> read,

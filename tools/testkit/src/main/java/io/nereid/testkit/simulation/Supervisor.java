@@ -81,6 +81,12 @@ final class Supervisor {
         coverage.add("zone.link_pulls", metrics.sumValues("nereid_zone_link_pulls_total"));
         coverage.add(
             "zone.recipient_queries", metrics.sumValues("nereid_zone_recipient_queries_total"));
+      } else if (process.node.role() == NodeId.Role.GATEWAY) {
+        for (String result : List.of("direct", "pending", "declined", "unreachable")) {
+          coverage.add(
+              "gateway.pages_" + result,
+              metrics.getValue("nereid_gateway_pages_total", "result", result));
+        }
       } else if (process.node.role() == NodeId.Role.WATCHTOWER) {
         listZoneValues(process.node, metrics, "nereid_watchtower_repaired_blocks_total")
             .forEach(count -> coverage.add("watchtower.blocks_repaired", count));

@@ -55,6 +55,7 @@ class SimulationTest {
             "raft.clean_restarts_with_peer_down",
             "raft.snapshots_installed",
             "response.gateway",
+            "gateway.pages_direct",
             "damaged_file.ledger",
             "watchtower.blocks_repaired",
             "watchtower.index_bytes_archived",

@@ -20,6 +20,7 @@ import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.NodeId;
@@ -92,6 +93,15 @@ public final class QueryEndpoint {
               QueryTopics.CREDIT_PAGE,
               history -> history.readCredits(page),
               responder);
+      case QueryTopics.OwnerPage page -> {
+        Hash networkId = context.store().getNetworkId();
+        long nowMillis = context.environment().loop().currentTimeMillis();
+        readEncoded(
+            request,
+            page.minHeight(),
+            history -> OwnerPages.readPage(history, page, networkId, nowMillis),
+            responder);
+      }
       case QueryTopics.FindRevocation(Revocation.Terms terms, long minHeight) ->
           readHistory(
               request,
@@ -177,6 +187,8 @@ public final class QueryEndpoint {
               && (sender.isReplicaOf(zone)
                   || (page.recipient() != null && isWatchtowerOf(sender, zone)));
       case Credits credits -> sender.isReplicaOf(zone) && credits.page().channel().zone() == zone;
+      case QueryTopics.OwnerPage page ->
+          sender.role() == NodeId.Role.GATEWAY && page.token().request().channel().zone() == zone;
       case DebitSegments segments -> mayReadLink(sender, segments.peerZone());
       case CreditSegments segments -> mayReadLink(sender, segments.peerZone());
       case Countersignatures(int peerZone, List<Long> linkSequences) ->
@@ -257,12 +269,16 @@ public final class QueryEndpoint {
     return switch (query) {
       case States states -> states.page().channel();
       case Credits credits -> credits.page().channel();
+      case QueryTopics.OwnerPage page -> page.token().request().channel();
       case QueryTopics.FindRevocation find -> find.terms().channel();
       default -> null;
     };
   }
 
   private static ReadPriority selectPriority(QueryTopics.Request request) {
+    if (request.query() instanceof QueryTopics.OwnerPage) {
+      return ReadPriority.HISTORY; // A gateway cannot choose its priority.
+    }
     if (request.priority() != ReadPriority.HISTORY) {
       return request.priority();
     }
@@ -279,6 +295,15 @@ public final class QueryEndpoint {
       Codec<T> codec,
       Function<HistoryReader, T> query,
       Consumer<@Nullable Bytes> responder) {
+    readEncoded(
+        request, minHeight, history -> new Bytes(codec.encode(query.apply(history))), responder);
+  }
+
+  private void readEncoded(
+      QueryTopics.Request request,
+      long minHeight,
+      Function<HistoryReader, Bytes> query,
+      Consumer<@Nullable Bytes> responder) {
     if (archive.getReleasedHeight() < minHeight) {
       responder.accept(null);
     } else {
@@ -291,7 +316,7 @@ public final class QueryEndpoint {
               findChannel(request.query()),
               selectPriority(request),
               Duration.ofMillis(request.timeoutMillis()),
-              blocks -> new Bytes(codec.encode(query.apply(new HistoryReader(blocks, context)))),
+              blocks -> query.apply(new HistoryReader(blocks, context)),
               answer -> responder.accept(archive.getState().isReplicated() ? answer : null));
     }
   }
