@@ -14,6 +14,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -236,6 +237,30 @@ class GatewayPagesTest extends GatewayFixture {
     assertThat(requestPage(signToken(60_000, delegate, delegation))).isEqualTo(Bytes.EMPTY);
     assertThat(requestPage(signToken(60_000, merchant.key, null))).isEqualTo(Bytes.EMPTY);
     assertThat(requestPage(signToken(-1_000, shopper.key, null))).isEqualTo(Bytes.EMPTY);
+  }
+
+  @Test
+  void queryWaitsBrieflyForTheBlockThatItNames() {
+    ReadAuthorization token = signToken(60_000, shopper.key, null);
+    Submission payment = shopper.sign(new Account(cluster, 0, 0), 1);
+    long nextHeight = shopper.readView().blockHeight() + 1;
+    NodeId leader = cluster.waitForLeader(0);
+    var _ = shopper.send(leader, payment);
+    var _ = shopper.send(leader, shopper.signAfter(payment, merchant, 1));
+    simulation.runFor(Duration.ofMillis(1));
+    long sequence = STATE_COUNT + 1;
+
+    assertThat(
+            sendQuery(
+                    new QueryTopics.OwnerPage(token, ChainName.STATES, 1, 1, sequence, nextHeight))
+                .body())
+        .isNotNull();
+    assertThat(
+            sendQuery(
+                    new QueryTopics.OwnerPage(
+                        token, ChainName.STATES, 1, 1, sequence, nextHeight + 100))
+                .body())
+        .isNull();
   }
 
   @Test

@@ -41,6 +41,7 @@ public final class QueryEndpoint {
 
   private final StoreContext context;
   private final ReadBarrier barrier;
+  private final HeightWaiters waiters;
   private final SnapshotStore snapshots;
   private final SealedRevocations revocations;
   private final int zone;
@@ -59,6 +60,7 @@ public final class QueryEndpoint {
     this.zone = archive.getZone();
     this.zoneCount = context.topology().zoneWatchtowers().size();
     Environment environment = context.environment();
+    this.waiters = new HeightWaiters(environment.loop(), archive);
     this.snapshots =
         new SnapshotStore(
             environment.loop(),
@@ -304,20 +306,31 @@ public final class QueryEndpoint {
       long minHeight,
       Function<HistoryReader, Bytes> query,
       Consumer<@Nullable Bytes> responder) {
-    if (archive.getReleasedHeight() < minHeight) {
-      responder.accept(null);
-    } else {
-      // A zone turns the answer into receipts, which must survive the loss of this disk. The check
-      // follows the read, since blocks may be released while the read is queued.
-      context
-          .reads()
-          .read(
-              zone,
-              findChannel(request.query()),
-              selectPriority(request),
-              Duration.ofMillis(request.timeoutMillis()),
-              blocks -> query.apply(new HistoryReader(blocks, context)),
-              answer -> responder.accept(archive.getState().isReplicated() ? answer : null));
-    }
+    waiters.awaitHeight(
+        minHeight,
+        isReleased -> {
+          if (isReleased) {
+            startRead(request, query, responder);
+          } else {
+            responder.accept(null);
+          }
+        });
+  }
+
+  private void startRead(
+      QueryTopics.Request request,
+      Function<HistoryReader, Bytes> query,
+      Consumer<@Nullable Bytes> responder) {
+    // A zone turns the answer into receipts, which must survive the loss of this disk. The check
+    // follows the read, since blocks may be released while the read is queued.
+    context
+        .reads()
+        .read(
+            zone,
+            findChannel(request.query()),
+            selectPriority(request),
+            Duration.ofMillis(request.timeoutMillis()),
+            blocks -> query.apply(new HistoryReader(blocks, context)),
+            answer -> responder.accept(archive.getState().isReplicated() ? answer : null));
   }
 }
