@@ -19,5 +19,10 @@
       <groupId>io.nereid</groupId>
       <artifactId>nereid-peer</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
+      <artifactId>nereid-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

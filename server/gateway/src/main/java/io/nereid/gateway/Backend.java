@@ -3,6 +3,7 @@ package io.nereid.gateway;
 import io.nereid.peer.api.Operation;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.GatewayTopics;
+import io.nereid.peer.watchtower.RetryBudget;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
@@ -16,10 +17,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Nodes that give equivalent answers. A request goes to the next one if a node is silent or
- * unavailable, which is safe because every request is idempotent. A leader that announces itself
- * gets each request once, however slow it is: repeating them would add to its overload. Owned by
- * the core loop.
+ * Nodes that give equivalent answers. A call goes to the next one if a node is silent or
+ * unavailable, within a budget, which is safe because every call is idempotent. A leader that
+ * announces itself gets each call once, however slow it is, and only the client repeats a call that
+ * was refused as overloaded. Owned by the core loop.
  */
 final class Backend {
   /** A call counts 1, and 1 more for each KiB of its arguments. */
@@ -52,6 +53,7 @@ final class Backend {
   private final Timing timing;
   private final ApiError timeoutError;
   private final Set<Call> calls = new LinkedHashSet<>();
+  private final RetryBudget retries;
   private int openWeight;
   private int preferredIndex;
   private @Nullable NodeId leader;
@@ -64,6 +66,7 @@ final class Backend {
     this.transport = transport;
     this.nodes = nodes;
     this.zone = zone;
+    this.retries = new RetryBudget(loop.nanoTime());
     this.timing = timing;
     this.timeoutError =
         ApiError.ofRetryable(
@@ -82,6 +85,7 @@ final class Backend {
       return;
     }
     openWeight += weight;
+    retries.recordCall();
     Call call = new Call(operation, arguments, weight, reply);
     calls.add(call);
     call.sendTo(leader == null ? nodes.get(preferredIndex) : leader);
@@ -114,7 +118,8 @@ final class Backend {
         call.fail(timeoutError);
       } else if (call.split == null
           && leader == null
-          && now - call.sendTime > timing.retryInterval.toNanos()) {
+          && now - call.sendTime > timing.retryInterval.toNanos()
+          && retries.tryWithdraw(now)) {
         call.sendToNext();
       }
     }
@@ -205,7 +210,8 @@ final class Backend {
       boolean hasUntriedNode =
           error.code() == ErrorCode.UNAVAILABLE
               && sender.role() != NodeId.Role.ZONE
-              && ++rejectionCount < nodes.size();
+              && ++rejectionCount < nodes.size()
+              && retries.tryWithdraw(loop.nanoTime());
       if (hasUntriedNode) {
         sendToNext();
       }

@@ -49,11 +49,11 @@ final class GatewayApi {
   private final HistoryRoutes history;
   private final ChainStream.Context streams;
 
-  GatewayApi(Front front, Backends backends, RateLimiter<Address> readLimiter, Hash networkId) {
+  GatewayApi(Front front, Backends backends, ReadGuard readGuard, Hash networkId) {
     this.front = front;
     this.backends = backends;
     this.networkId = networkId;
-    this.routes = new Routes(router, front, backends, readLimiter);
+    this.routes = new Routes(router, front, backends, readGuard);
     this.history = new HistoryRoutes(front, backends);
     this.streams = new ChainStream.Context(new InlineLoop(front.getLoop()), KEEP_ALIVE_INTERVAL);
   }

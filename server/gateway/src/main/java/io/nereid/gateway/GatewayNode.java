@@ -3,8 +3,6 @@ package io.nereid.gateway;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.codec.MalformedException;
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
@@ -17,15 +15,13 @@ import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway: the whole HTTP API for every zone, with no signing key and no stored state. The core
- * loop owns its peer connections, and any number of other loops serve its clients.
+ * loop owns its peer connections, and serves its clients with any number of other loops.
  */
 public final class GatewayNode {
   /** The body of {@code GET /v1/status}. */
@@ -39,12 +35,12 @@ public final class GatewayNode {
 
   private final Environment env;
   private final Hash networkId;
-  private final GatewayOptions options;
+
   private final Backends backends;
   private final LedgerProbe ledgerProbe;
 
-  private final RateLimiter<InetAddress> clientLimiter;
-  private final RateLimiter<Address> readLimiter;
+  private final ClientGuard guard;
+  private final ReadGuard readGuard;
   private final BooleanSupplier isWarm;
 
   private GatewayNode(
@@ -52,30 +48,31 @@ public final class GatewayNode {
       Genesis genesis,
       Topology topology,
       GatewayOptions options,
-      BooleanSupplier isWarm) {
+      BooleanSupplier isWarm,
+      BooleanSupplier isBusy) {
     this.env = env;
     this.networkId = genesis.computeNetworkId();
-    this.options = options;
+
     this.backends = new Backends(env, topology);
     this.ledgerProbe = new LedgerProbe(backends.getLedgerHead());
 
-    this.clientLimiter =
-        new RateLimiter<>(
-            env.loop(), options.clientRequestsPerSecond(), GatewayNode::computeClientKey);
-    this.readLimiter =
-        new RateLimiter<>(
-            env.loop(), options.channelReadsPerSecond(), GatewayNode::computeChannelKey);
+    this.guard = new ClientGuard(env.loop(), options, !topology.listPublicHosts().isEmpty());
+    this.readGuard = new ReadGuard(env.loop(), options.channelReadsPerSecond(), isBusy);
     this.isWarm = isWarm;
   }
 
-  /** Starts the core on the event loop's thread. It is ready once {@code isWarm} is true. */
+  /**
+   * Starts the core on the event loop's thread. It is ready once {@code isWarm} is true, and
+   * refuses history while {@code isBusy} is.
+   */
   public static GatewayNode start(
       Environment env,
       Genesis genesis,
       Topology topology,
       GatewayOptions options,
-      BooleanSupplier isWarm) {
-    GatewayNode node = new GatewayNode(env, genesis, topology, options, isWarm);
+      BooleanSupplier isWarm,
+      BooleanSupplier isBusy) {
+    GatewayNode node = new GatewayNode(env, genesis, topology, options, isWarm, isBusy);
     env.router()
         .addRoute(
             "GET",
@@ -95,59 +92,26 @@ public final class GatewayNode {
     metrics.registerCounter(
         "nereid_gateway_rate_limited_total",
         "Requests refused because their client or channel was above its rate.",
-        () -> node.clientLimiter.countRefusals() + node.readLimiter.countRefusals());
+        () -> node.guard.countRefusals() + node.readGuard.countRateRefusals());
+    metrics.registerCounter(
+        "nereid_gateway_shed_pages_total",
+        "History reads refused because this gateway was busy.",
+        node.readGuard::countShedPages);
     return node;
   }
 
   /** Serves the API for the clients of {@code loop}, on the paths that {@code router} lacks. */
   public void addFront(EventLoop loop, Router router) {
     Front front = new Front(loop, env.loop(), env.router());
-    Router api = new GatewayApi(front, backends, readLimiter, networkId).createRouter();
+    Router api = new GatewayApi(front, backends, readGuard, networkId).createRouter();
     router.setFallback(
         (exchange, _) -> {
-          admit(exchange);
+          InetAddress peer = exchange.getPeerAddress();
+          if (peer != null) {
+            guard.admit(peer, exchange.getRequest());
+          }
           api.dispatch(exchange);
         });
-  }
-
-  private void admit(HttpExchange exchange) {
-    InetAddress client = findClient(exchange);
-    if (client == null) {
-      return;
-    }
-    clientLimiter.recordRequest(clientLimiter.requireWithinRate(client));
-    if (exchange.getRequest().path().equals("/metrics") && !client.isSiteLocalAddress()) {
-      throw new ApiException(ErrorCode.NOT_FOUND, "/metrics is served to private addresses only");
-    }
-  }
-
-  /** An IPv6 client is its /64 network. */
-  private static long computeClientKey(InetAddress client) {
-    ByteBuffer address = ByteBuffer.wrap(client.getAddress());
-    return address.remaining() == Integer.BYTES ? address.getInt() : address.getLong();
-  }
-
-  private static long computeChannelKey(Address channel) {
-    return ByteBuffer.wrap(channel.key().toBytes()).getLong() + channel.zone();
-  }
-
-  /** Returns null for a trusted proxy's own request. */
-  private @Nullable InetAddress findClient(HttpExchange exchange) {
-    InetAddress peer = exchange.getPeerAddress();
-    if (peer == null || !(peer.isLoopbackAddress() || options.trustedProxies().contains(peer))) {
-      return peer;
-    }
-    String chain = exchange.getRequest().headers().get("x-forwarded-for");
-    if (chain == null) {
-      return null;
-    }
-    // The client can write the earlier entries itself.
-    String last = chain.substring(chain.lastIndexOf(',') + 1).strip();
-    try {
-      return InetAddress.ofLiteral(last);
-    } catch (IllegalArgumentException e) {
-      throw new MalformedException("X-Forwarded-For ends with '" + last + "', expected an address");
-    }
   }
 
   private Status getStatus() {

@@ -1,8 +1,7 @@
 package io.nereid.gateway;
 
 import io.nereid.protocol.core.Ranges;
-import java.net.InetAddress;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's settings.
@@ -11,10 +10,18 @@ import java.util.Set;
  * @param channelReadsPerSecond the limit of one channel's authorized reads, from all clients
  * @param trustedProxies the addresses besides loopback whose {@code X-Forwarded-For} names the
  *     client
+ * @param proxyProtocolSources the addresses whose PROXY protocol header names the client
+ * @param metricsClients the addresses besides loopback that may read {@code /metrics}, or null for
+ *     the default of {@link ClientGuard}
  */
 public record GatewayOptions(
-    int clientRequestsPerSecond, int channelReadsPerSecond, Set<InetAddress> trustedProxies) {
-  public static final GatewayOptions DEFAULT = new GatewayOptions(5_000, 2_000, Set.of());
+    int clientRequestsPerSecond,
+    int channelReadsPerSecond,
+    AddressRanges trustedProxies,
+    AddressRanges proxyProtocolSources,
+    @Nullable AddressRanges metricsClients) {
+  public static final GatewayOptions DEFAULT =
+      new GatewayOptions(5_000, 2_000, AddressRanges.NONE, AddressRanges.NONE, null);
 
   public GatewayOptions {
     Ranges.require("client_requests_per_second", clientRequestsPerSecond, 1, 100_000_000);

@@ -6,7 +6,6 @@ import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.Route;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.core.Address;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Router;
 import java.util.List;
@@ -27,13 +26,13 @@ final class Routes {
   private final Router router;
   private final Front front;
   private final Backends backends;
-  private final RateLimiter<Address> readLimiter;
+  private final ReadGuard readGuard;
 
-  Routes(Router router, Front front, Backends backends, RateLimiter<Address> readLimiter) {
+  Routes(Router router, Front front, Backends backends, ReadGuard readGuard) {
     this.router = router;
     this.front = front;
     this.backends = backends;
-    this.readLimiter = readLimiter;
+    this.readGuard = readGuard;
   }
 
   /**
@@ -59,23 +58,16 @@ final class Routes {
                 reply));
   }
 
-  /** Like {@link #add}, within the channel's limit of reads. */
+  /** Like {@link #add}, for a read that the {@link ReadGuard} admits. */
   <A> void addRead(
       Operation<A, ?> operation, Function<A, ChannelRead> getRead, Handler<A> handler) {
     add(
         operation,
-        (request, arguments, reply) -> {
-          int rateSlot = readLimiter.requireWithinRate(getRead.apply(arguments).channel());
-          handler.handle(
-              request,
-              arguments,
-              reply.continueWith(
-                  result -> {
-                    // Only authorized reads count, so that a stranger cannot use up the limit.
-                    readLimiter.recordRequest(rateSlot);
-                    reply.succeed(result);
-                  }));
-        });
+        (request, arguments, reply) ->
+            handler.handle(
+                request,
+                arguments,
+                readGuard.admit(getRead.apply(arguments).channel(), arguments, reply)));
   }
 
   <A> void add(Operation<A, ?> operation, Handler<A> handler) {

@@ -1,6 +1,7 @@
 package io.nereid.node;
 
 import io.nereid.gateway.GatewayNode;
+import io.nereid.gateway.GatewayOptions;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.Environment;
@@ -10,10 +11,8 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
-import io.nereid.runtime.netty.Descriptors;
-import io.nereid.runtime.netty.HttpLimits;
+import io.nereid.runtime.netty.EdgeServer;
 import io.nereid.runtime.netty.NettyEventLoop;
-import io.nereid.runtime.netty.NettyHttpServer;
 import io.nereid.runtime.netty.ServerTls;
 import io.nereid.runtime.tls.ForeignPem;
 import io.nereid.runtime.tls.TlsCredentials;
@@ -29,38 +28,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A gateway's client loops, and its two listeners. Streams have loops of their own and cannot take
- * the last descriptors, so merchants that reconnect all at once do not delay payers.
+ * A gateway's loops, certificates and listeners. The core loop serves clients too, and the others
+ * only the load that it cannot carry.
  */
 final class GatewayListeners implements HttpListeners {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayListeners.class);
   private static final int MAX_DEFAULT_LOOPS = 8;
-  private static final int LOOPS_PER_STREAM_LOOP = 4;
-  private static final int MAX_CONNECTIONS = 100_000;
-  private static final double MAX_STREAM_SHARE = 0.9;
+
+  /** One for the handshakes of each listener. */
+  private static final int WORKERS_PER_LOOP = 2;
+
   private static final int RELOADS_PER_KEY_ROTATION = 600;
-
-  /** A saturated gateway works through this many handshakes well within a wallet's timeout. */
-  private static final int API_BACKLOG = 1_024;
-
-  /** Merchants reconnect all at once. The kernel may have a lower limit. */
-  private static final int STREAM_BACKLOG = 16_384;
 
   private final NodeDirectory config;
   private final ClientConfig network;
   private final Topology.Node self;
   private final @Nullable ServerTls tls;
-  private final List<NettyHttpServer> apiServers = new ArrayList<>();
-  private final List<NettyHttpServer> streamServers = new ArrayList<>();
+  private final EdgeServer edge;
   private final Consumer<Throwable> failureHandler;
   private volatile List<FileTime> certificateVersion = List.of();
   private long reloadCount;
@@ -83,6 +74,16 @@ final class GatewayListeners implements HttpListeners {
     tls = self.url().startsWith("https:") ? ServerTls.ofGateway(credentials) : null;
     publicExpirySeconds = credentials.certificate().getNotAfter().toInstant().getEpochSecond();
     reload();
+    GatewayOptions options = settings.resolveGatewayOptions();
+    int loopCount = Objects.requireNonNullElse(settings.workerCount(), countDefaultLoops());
+    List<EdgeServer.Loop> loops =
+        new ArrayList<>(List.of(new EdgeServer.Loop(coreLoop, new Router())));
+    while (loops.size() < loopCount) {
+      NettyEventLoop loop =
+          NettyEventLoop.start("clients-" + loops.size(), WORKERS_PER_LOOP, failureHandler);
+      loops.add(new EdgeServer.Loop(loop, new Router()));
+    }
+    edge = new EdgeServer(loops, tls, options.proxyProtocolSources()::contains);
     GatewayNode node =
         coreLoop.call(
             () ->
@@ -90,44 +91,28 @@ final class GatewayListeners implements HttpListeners {
                     env,
                     network.genesis(),
                     network.topology(),
-                    settings.resolveGatewayOptions(),
-                    () -> isWarm));
-    int loopCount = Objects.requireNonNullElse(settings.workerCount(), countDefaultLoops());
-    int streamLoopCount = Math.ceilDiv(loopCount, LOOPS_PER_STREAM_LOOP);
-    int maxConnections = Math.min(MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
-    int maxStreams = (int) (maxConnections * MAX_STREAM_SHARE);
-    AtomicInteger connectionCount = new AtomicInteger();
-    Semaphore streamSlots = new Semaphore(maxStreams);
-    for (int index = 0; index < Math.max(2, loopCount); index++) {
-      boolean servesStreams = index < streamLoopCount;
-      NettyEventLoop loop =
-          NettyEventLoop.start(
-              (servesStreams ? "streams-" : "clients-") + index, 1, failureHandler);
-      Router router = new Router();
-      loop.runAndWait(() -> node.addFront(loop, router));
-      HttpLimits limits =
-          HttpLimits.DEFAULT.withMaxConnections(servesStreams ? maxStreams : maxConnections);
-      (servesStreams ? streamServers : apiServers)
-          .add(new NettyHttpServer(loop, router, limits, tls, connectionCount, streamSlots));
-    }
-    NettyHttpServer.shareIdleConnections(listServers());
+                    options,
+                    () -> isWarm,
+                    edge::isBusy));
+    loops.forEach(it -> it.loop().runAndWait(() -> node.addFront(it.loop(), it.router())));
     coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
   }
 
   @Override
   public void listen(String bindAddress) {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
-    NettyHttpServer.listen(
-        new InetSocketAddress(bindAddress, streamPort), STREAM_BACKLOG, streamServers);
-    NettyHttpServer.listen(
-        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
-        API_BACKLOG,
-        apiServers);
+    edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
+    edge.listenForVisits(new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()));
     if (tls == null) {
       isWarm = true;
     } else {
       GatewayWarmUp.start(self.url(), network, failureHandler, () -> isWarm = true);
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> drain() {
+    return edge.drain();
   }
 
   /** A renewal that is half written fails, and is read again a second later. */
@@ -175,12 +160,8 @@ final class GatewayListeners implements HttpListeners {
         Runtime.getRuntime().availableProcessors() / neighborCount, 2, MAX_DEFAULT_LOOPS);
   }
 
-  private List<NettyHttpServer> listServers() {
-    return Stream.concat(apiServers.stream(), streamServers.stream()).toList();
-  }
-
   private void registerMetrics(Metrics metrics) {
-    NettyHttpServer.registerMetrics(metrics, listServers());
+    edge.registerMetrics(metrics);
     metrics.registerGauge(
         "nereid_gateway_certificate_expiry_time_seconds",
         "Unix time at which the certificate that wallets see expires.",

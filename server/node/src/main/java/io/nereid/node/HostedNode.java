@@ -170,12 +170,12 @@ final class HostedNode {
     }
   }
 
-  /** Hands over any leadership. */
+  /** Hands over any leadership, or answers a gateway's open requests. */
   CompletableFuture<Boolean> stop() {
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     // The second task follows the socket flush that the server's last messages have queued.
     loop.execute(() -> server.stop(() -> loop.execute(() -> stopped.complete(true))));
-    return stopped;
+    return stopped.thenCombine(http.drain(), (isStopped, _) -> isStopped);
   }
 
   private static void checkCertificate(X509Certificate certificate, NodeId name) {

@@ -10,6 +10,7 @@ import io.nereid.runtime.tls.TlsCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.CompletableFuture;
 
 /** The sockets on which a node serves HTTP. Its methods are called from outside the event loop. */
 interface HttpListeners {
@@ -17,6 +18,11 @@ interface HttpListeners {
 
   /** Applies changed configuration files. Is called every second. */
   default void reload() throws IOException {}
+
+  /** Completes once the process can end without losing a response. */
+  default CompletableFuture<Void> drain() {
+    return CompletableFuture.allOf();
+  }
 
   /**
    * Returns the one listener of a node that is no gateway, one of {@code nodeCount} in the process.

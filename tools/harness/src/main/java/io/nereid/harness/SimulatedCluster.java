@@ -201,7 +201,8 @@ public final class SimulatedCluster {
             Topology installed = installedTopologies.getOrDefault(node.name(), topology);
             switch (node.name().role()) {
               case GATEWAY ->
-                  GatewayNode.start(env, genesis, installed, GatewayOptions.DEFAULT, () -> true)
+                  GatewayNode.start(
+                          env, genesis, installed, GatewayOptions.DEFAULT, () -> true, () -> false)
                       .addFront(env.loop(), process.router());
               case LEDGER ->
                   LedgerNode.start(

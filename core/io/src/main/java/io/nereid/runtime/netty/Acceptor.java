@@ -1,7 +1,6 @@
 package io.nereid.runtime.netty;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -17,19 +16,22 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final Duration BACKLOG_PAUSE = Duration.ofMillis(2);
+
+  /** A listener that stays backlogged accepts one connection after this many pauses. */
+  private static final int MAX_BACKLOG_PAUSES = 10;
+
   private static final Duration FAILURE_PAUSE = Duration.ofSeconds(1);
 
   /**
    * Where connections are served.
    *
    * @param onAccept runs on {@code loop}
-   * @param isBacklogged tells any thread whether {@code loop} is behind with its input
+   * @param isBacklogged tells the listener's loop whether the next connection should wait
    */
   record Target(NettyEventLoop loop, Consumer<Channel> onAccept, BooleanSupplier isBacklogged) {}
 
   private final Supplier<Target> selector;
 
-  /** {@code selector} returns a backlogged target only if it has no other. */
   Acceptor(Supplier<Target> selector) {
     this.selector = selector;
   }
@@ -51,7 +53,11 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
     target.loop.getExecutor().register(accepted);
     // New clients then wait in the kernel at no cost. A refusal would bring them back at once.
     if (target.isBacklogged.getAsBoolean()) {
-      pauseAccepting(context, BACKLOG_PAUSE);
+      int[] pauseCount = {0};
+      pauseAccepting(
+          context,
+          BACKLOG_PAUSE,
+          () -> ++pauseCount[0] < MAX_BACKLOG_PAUSES && target.isBacklogged.getAsBoolean());
     }
   }
 
@@ -59,16 +65,27 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LoggerFactory.getLogger(Acceptor.class).warn("Could not accept: {}", cause.toString());
-    pauseAccepting(context, FAILURE_PAUSE);
+    pauseAccepting(context, FAILURE_PAUSE, () -> false);
   }
 
-  private static void pauseAccepting(ChannelHandlerContext context, Duration duration) {
-    ChannelConfig config = context.channel().config();
-    if (config.isAutoRead()) {
-      config.setAutoRead(false);
-      context
-          .executor()
-          .schedule(() -> config.setAutoRead(true), duration.toNanos(), TimeUnit.NANOSECONDS);
+  private static void pauseAccepting(
+      ChannelHandlerContext context, Duration duration, BooleanSupplier isRepeated) {
+    if (context.channel().config().isAutoRead()) {
+      context.channel().config().setAutoRead(false);
+      scheduleResumption(context, duration, isRepeated);
     }
+  }
+
+  private static void scheduleResumption(
+      ChannelHandlerContext context, Duration delay, BooleanSupplier isRepeated) {
+    Runnable resume =
+        () -> {
+          if (isRepeated.getAsBoolean()) {
+            scheduleResumption(context, delay, isRepeated);
+          } else {
+            context.channel().config().setAutoRead(true);
+          }
+        };
+    context.executor().schedule(resume, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 }

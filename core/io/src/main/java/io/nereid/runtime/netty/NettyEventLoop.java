@@ -28,6 +28,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -51,6 +52,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final RandomGenerator random = new BufferedSecureRandom();
   private final Deque<Runnable> waitingBlockingWork = new ArrayDeque<>();
   private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
+  private final AtomicLong busyNanos = new AtomicLong();
   private int blockingWorkCount;
 
   private NettyEventLoop(String name, int workerCount, Consumer<Throwable> failureHandler) {
@@ -63,7 +65,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         new SingleThreadIoEventLoop(
             null,
             new DefaultThreadFactory(name + "-loop", true),
-            transport,
+            thread -> new TimedIoHandler(transport.newHandler(thread), busyNanos),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
@@ -157,6 +159,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getThreadCpuTime(executor.threadProperties().id());
+  }
+
+  /** Returns the time that the loop has not spent waiting for events. Thread-safe. */
+  public long getBusyNanos() {
+    return busyNanos.get();
   }
 
   @Override

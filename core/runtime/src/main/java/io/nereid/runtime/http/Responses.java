@@ -31,8 +31,9 @@ public final class Responses {
 
   public static void sendError(HttpExchange exchange, ApiError error) {
     Map<String, String> headers = new TreeMap<>(JSON_HEADERS);
-    if (error.retryAfterMillis() > 0) {
-      headers.put("retry-after", Integer.toString(Math.ceilDiv(error.retryAfterMillis(), 1000)));
+    if (error.retryAfterMillis() > 0 || error.code() == ErrorCode.OVERLOADED) {
+      int seconds = Math.max(1, Math.ceilDiv(error.retryAfterMillis(), 1000));
+      headers.put("retry-after", Integer.toString(seconds));
     }
     exchange.respond(error.code().getHttpStatus(), headers, Json.encode(error));
   }

@@ -40,7 +40,12 @@ final class BoringSslContext implements ServerTlsContext {
       chainAddress = SSL.parseX509Chain(chainInput.address);
       keyAddress = SSL.parsePrivateKey(keyInput.address, null);
       address = SSLContext.make(SSL.SSL_PROTOCOL_TLSV1_3, SSL.SSL_MODE_SERVER);
-      SSL.freeSSL(createConnection()); // Fails if the key does not match the certificate.
+      long ssl = createConnection();
+      try {
+        SSL.setKeyMaterial(ssl, chainAddress, keyAddress); // Fails if they do not match.
+      } finally {
+        SSL.freeSSL(ssl);
+      }
     } catch (Exception e) { // The binding declares no narrower type.
       throw new MalformedException("cannot load the certificate and its key: " + e.getMessage());
     }
@@ -57,12 +62,14 @@ final class BoringSslContext implements ServerTlsContext {
           SSL.SSL_SELECTOR_FAILURE_NO_ADVERTISE);
     }
     SSLContext.setSessionCacheMode(address, SSL.SSL_SESS_CACHE_OFF);
+    SSLContext.setNumTickets(address, 1); // Each resumption issues the next.
     rotateTicketKeys();
   }
 
   @Override
-  public ChannelHandler createHandler(ByteBufAllocator allocator, Runnable onHttp2) {
-    return new BoringSslHandler(this, onHttp2);
+  public ChannelHandler createHandler(
+      ByteBufAllocator allocator, Offloader offloader, Runnable onHttp2) {
+    return new BoringSslHandler(this, offloader, onHttp2);
   }
 
   /**
@@ -94,14 +101,16 @@ final class BoringSslContext implements ServerTlsContext {
   }
 
   /** Returns the address of a new native connection, which the caller must free. */
-  long createConnection() throws Exception {
-    long ssl = SSL.newSSL(address, /* server= */ true);
+  long createConnection() {
+    return SSL.newSSL(address, /* server= */ true);
+  }
+
+  /** Gives {@code ssl} the certificate and its key. The binding cannot set them on a context. */
+  void setIdentity(long ssl) {
     try {
       SSL.setKeyMaterial(ssl, chainAddress, keyAddress);
-      return ssl;
-    } catch (Exception e) {
-      SSL.freeSSL(ssl);
-      throw e;
+    } catch (Exception e) { // The binding declares no narrower type.
+      throw new IllegalStateException("cannot set the key that the constructor has checked", e);
     }
   }
 

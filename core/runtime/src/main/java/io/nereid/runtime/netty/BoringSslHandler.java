@@ -1,12 +1,15 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.protocol.codec.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.internal.tcnative.Buffer;
 import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -15,16 +18,19 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The server's end of a TLS 1.3 connection. It calls BoringSSL without the {@code SSLEngine}
  * emulation below Netty's {@code SslHandler} (journal/gateways.md).
  *
  * <p>Native code gets only the addresses of the thread's two scratch buffers. Any call into the
- * pipeline can reuse those, or free {@link #ssl}.
+ * pipeline can reuse those, or free {@link #ssl}. The task that answers the ClientHello may run on
+ * a worker, and owns the native connection until it ends.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class BoringSslHandler extends ChannelDuplexHandler {
@@ -34,6 +40,12 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   private static final int HANDSHAKE_BUFFER_BYTES = 1 << 10;
 
   private static final int CLOSE_TIMEOUT_SECONDS = 3;
+
+  /** Far above any ClientHello. A client has nothing else to send before the server's answer. */
+  private static final int MAX_HELD_BYTES = 64 << 10;
+
+  private static final int RECORD_HEADER_BYTES = 5;
+  private static final int ENCRYPTED_RECORD_TYPE = 23;
 
   private static final FastThreadLocal<Scratch> SCRATCH =
       new FastThreadLocal<>() {
@@ -51,9 +63,27 @@ final class BoringSslHandler extends ChannelDuplexHandler {
 
     final long inputAddress = Buffer.address(input);
     final long outputAddress = Buffer.address(output);
+
+    void startOutput(long bio) {
+      SSL.bioSetByteBuffer(bio, outputAddress, output.capacity(), /* isSSLWriteSink= */ true);
+    }
+
+    /** Returns what BoringSSL has written since {@link #startOutput}. */
+    ByteBuffer endOutput(long bio) {
+      return output.clear().limit(output.capacity() - SSL.bioLengthByteBuffer(bio));
+    }
   }
 
+  /**
+   * What BoringSSL made of some input.
+   *
+   * @param output handshake messages, or an alert
+   * @param status an {@code SSL_ERROR} constant
+   */
+  private record Decrypted(List<byte[]> records, Bytes output, int status) {}
+
   private final BoringSslContext tlsContext;
+  private final ServerTlsContext.Offloader offloader;
   private final Runnable onHttp2;
   private final Scratch scratch = SCRATCH.get();
   private final Deque<ByteBuf> unencrypted = new ArrayDeque<>(4);
@@ -65,16 +95,22 @@ final class BoringSslHandler extends ChannelDuplexHandler {
 
   private long bio;
   private boolean isEstablished;
-  private boolean hasUnflushedHandshake;
+  private boolean hasIdentity;
+  private boolean hasAnsweredHello;
+
+  /** Non-null while an offloaded task has {@link #ssl}: the input that has arrived since. */
+  private @Nullable ByteBuf heldInput;
 
   /** Must be called on the connection's event loop. */
-  BoringSslHandler(BoringSslContext tlsContext, Runnable onHttp2) {
+  BoringSslHandler(
+      BoringSslContext tlsContext, ServerTlsContext.Offloader offloader, Runnable onHttp2) {
     this.tlsContext = tlsContext;
+    this.offloader = offloader;
     this.onHttp2 = onHttp2;
   }
 
   @Override
-  public void handlerAdded(ChannelHandlerContext context) throws Exception {
+  public void handlerAdded(ChannelHandlerContext context) {
     ssl = tlsContext.createConnection();
     bio = SSL.bioNewByteBuffer(ssl, HANDSHAKE_BUFFER_BYTES);
   }
@@ -87,34 +123,84 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf ciphertext = (ByteBuf) message;
-    List<byte[]> records = new ArrayList<>(1);
-    int status = SSL.SSL_ERROR_WANT_READ;
     try {
-      while (ssl != 0
-          && (status == SSL.SSL_ERROR_WANT_WRITE
-              || (ciphertext.isReadable() && !isFinal(status)))) {
-        status = decryptRecords(ciphertext, records);
-        writeHandshake(context);
+      if (ssl == 0) {
+        return;
+      } else if (hasAnsweredHello) {
+        forward(context, decrypt(ssl, bio, scratch, ciphertext));
+      } else if (heldInput == null) {
+        offloadHello(context, ByteBufUtil.getBytes(ciphertext));
+      } else if (heldInput.readableBytes() + ciphertext.readableBytes() <= MAX_HELD_BYTES) {
+        heldInput.writeBytes(ciphertext);
+      } else {
+        abort(context);
       }
     } finally {
       ciphertext.release();
     }
-    if (hasUnflushedHandshake) {
-      hasUnflushedHandshake = false;
-      context.flush();
+  }
+
+  private void offloadHello(ChannelHandlerContext context, byte[] input) {
+    long ownedSsl = ssl;
+    long ownedBio = bio;
+    ByteBuf held = Unpooled.buffer(0);
+    heldInput = held;
+    boolean needsIdentity = !hasIdentity;
+    hasIdentity = true;
+    offloader.offload(
+        () -> {
+          if (needsIdentity) {
+            tlsContext.setIdentity(ownedSsl);
+          }
+          Decrypted result =
+              decrypt(ownedSsl, ownedBio, SCRATCH.get(), Unpooled.wrappedBuffer(input));
+          return () -> {
+            heldInput = null;
+            if (ssl == 0) {
+              SSL.freeSSL(ownedSsl);
+            } else {
+              hasAnsweredHello = containsEncryptedRecord(result.output.array());
+              forward(context, result);
+            }
+            if (held.isReadable()) {
+              channelRead(context, held);
+            } else {
+              held.release();
+            }
+          };
+        });
+  }
+
+  /** A HelloRetryRequest has none, and the costly step then follows the second ClientHello. */
+  private static boolean containsEncryptedRecord(byte[] output) {
+    ByteBuffer records = ByteBuffer.wrap(output);
+    for (int offset = 0;
+        offset + RECORD_HEADER_BYTES <= output.length;
+        offset += RECORD_HEADER_BYTES + records.getChar(offset + 3)) {
+      if (output[offset] == ENCRYPTED_RECORD_TYPE) {
+        return true;
+      }
     }
-    if (!isEstablished && ssl != 0 && SSL.isInInit(ssl) == 0) {
+    return false;
+  }
+
+  private void forward(ChannelHandlerContext context, Decrypted result) {
+    if (result.output.size() > 0) {
+      context.writeAndFlush(Unpooled.wrappedBuffer(result.output.array()), context.voidPromise());
+    }
+    if (!isEstablished && hasAnsweredHello && ssl != 0 && SSL.isInInit(ssl) == 0) {
       isEstablished = true;
       if (ApplicationProtocolNames.HTTP_2.equals(SSL.getAlpnSelected(ssl))) {
         onHttp2.run();
       }
     }
-    for (byte[] record : records) {
+    for (byte[] record : result.records) {
       context.fireChannelRead(Unpooled.wrappedBuffer(record));
     }
-    if (status == SSL.SSL_ERROR_ZERO_RETURN) {
-      close(context, context.newPromise());
-    } else if (isFinal(status)) {
+    if (result.status == SSL.SSL_ERROR_ZERO_RETURN) {
+      // In TLS 1.3 this closes one direction, so a request may still await its response.
+      context.fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
+    } else if (isFinal(result.status)) {
       abort(context);
     }
   }
@@ -123,11 +209,28 @@ final class BoringSslHandler extends ChannelDuplexHandler {
     return status != SSL.SSL_ERROR_WANT_READ && status != SSL.SSL_ERROR_WANT_WRITE;
   }
 
-  /**
-   * Consumes a prefix of {@code ciphertext}, and returns an {@code SSL_ERROR} constant. BoringSSL
-   * keeps an incomplete record.
-   */
-  private int decryptRecords(ByteBuf ciphertext, List<byte[]> records) {
+  /** Consumes {@code ciphertext}, unless it is invalid. BoringSSL keeps an incomplete record. */
+  private static Decrypted decrypt(long ssl, long bio, Scratch scratch, ByteBuf ciphertext) {
+    List<byte[]> records = new ArrayList<>(1);
+    byte[] output = Bytes.EMPTY.array();
+    int status = SSL.SSL_ERROR_WANT_READ;
+    while (status == SSL.SSL_ERROR_WANT_WRITE || (ciphertext.isReadable() && !isFinal(status))) {
+      status = decryptRecords(ssl, bio, scratch, ciphertext, records);
+      if (SSL.bioLengthNonApplication(bio) > 0) {
+        scratch.startOutput(bio);
+        SSL.bioFlushByteBuffer(bio);
+        ByteBuffer part = scratch.endOutput(bio);
+        int offset = output.length;
+        output = Arrays.copyOf(output, offset + part.remaining());
+        part.get(output, offset, part.remaining());
+      }
+    }
+    return new Decrypted(records, new Bytes(output), status);
+  }
+
+  /** Consumes a prefix of {@code ciphertext}, and returns an {@code SSL_ERROR} constant. */
+  private static int decryptRecords(
+      long ssl, long bio, Scratch scratch, ByteBuf ciphertext, List<byte[]> records) {
     int length = Math.min(ciphertext.readableBytes(), scratch.input.capacity());
     ciphertext.getBytes(ciphertext.readerIndex(), scratch.input.clear().limit(length));
     SSL.bioSetByteBuffer(bio, scratch.inputAddress, length, /* isSSLWriteSink= */ false);
@@ -143,16 +246,6 @@ final class BoringSslHandler extends ChannelDuplexHandler {
     }
     ciphertext.skipBytes(length - SSL.bioLengthByteBuffer(bio));
     return status;
-  }
-
-  /** Writes the handshake messages or the alert that the last read produced. */
-  private void writeHandshake(ChannelHandlerContext context) {
-    if (SSL.bioLengthNonApplication(bio) > 0) {
-      hasUnflushedHandshake = true;
-      startOutput();
-      SSL.bioFlushByteBuffer(bio);
-      writeOutput(context);
-    }
   }
 
   @Override
@@ -185,7 +278,7 @@ final class BoringSslHandler extends ChannelDuplexHandler {
       return;
     }
     TcpOptions.cork(context.channel());
-    startOutput();
+    scratch.startOutput(bio);
     SSL.shutdownSSL(ssl);
     SSL.clearError();
     writeOutput(context);
@@ -202,10 +295,10 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   }
 
   private void encryptPending(ChannelHandlerContext context) {
-    while (ssl != 0 && !unencrypted.isEmpty()) {
+    while (ssl != 0 && isEstablished && !unencrypted.isEmpty()) {
       int length = gatherPlaintext();
       if (length > 0) {
-        startOutput();
+        scratch.startOutput(bio);
         if (SSL.writeToSSL(ssl, scratch.inputAddress, length) == length) {
           writeOutput(context);
         } else {
@@ -237,16 +330,10 @@ final class BoringSslHandler extends ChannelDuplexHandler {
     return record.position();
   }
 
-  private void startOutput() {
-    SSL.bioSetByteBuffer(
-        bio, scratch.outputAddress, scratch.output.capacity(), /* isSSLWriteSink= */ true);
-  }
-
   private void writeOutput(ChannelHandlerContext context) {
-    int length = scratch.output.capacity() - SSL.bioLengthByteBuffer(bio);
+    ByteBuffer output = scratch.endOutput(bio);
     context.write(
-        context.alloc().directBuffer(length).writeBytes(scratch.output.clear().limit(length)),
-        context.voidPromise());
+        context.alloc().directBuffer(output.remaining()).writeBytes(output), context.voidPromise());
   }
 
   private void abort(ChannelHandlerContext context) {
@@ -255,11 +342,11 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   }
 
   private void freeResources() {
-    if (ssl != 0) {
+    if (ssl != 0 && heldInput == null) {
       SSL.freeSSL(ssl);
-      ssl = 0;
-      bio = 0;
     }
+    ssl = 0;
+    bio = 0;
     while (!unencrypted.isEmpty()) {
       unencrypted.remove().release();
     }

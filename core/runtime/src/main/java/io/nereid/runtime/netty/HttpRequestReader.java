@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the requests of one connection from the decoder's parts, within the size limits. */
@@ -32,6 +33,8 @@ final class HttpRequestReader {
 
   private static final Set<HttpMethod> METHODS_WITHOUT_BODY =
       Set.of(HttpMethod.GET, HttpMethod.HEAD, HttpMethod.OPTIONS);
+
+  private static final Pattern ABSOLUTE_PREFIX = Pattern.compile("(?i)^https?://[^/?#]*/?");
 
   private final NettyHttpServer server;
   private io.netty.handler.codec.http.@Nullable HttpRequest head;
@@ -47,7 +50,7 @@ final class HttpRequestReader {
   }
 
   /** A request whose body bytes are still reserved in the server. */
-  record Result(HttpRequest request, boolean keepAlive) {}
+  record Result(HttpRequest request, boolean isHttp10, boolean keepAlive) {}
 
   /** Returns the request that {@code part} completes, if any, or throws an {@link ApiException}. */
   @Nullable Result read(HttpObject part) {
@@ -121,7 +124,7 @@ final class HttpRequestReader {
 
   private Result finish(io.netty.handler.codec.http.HttpRequest start) {
     QueryStringDecoder target =
-        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(start.uri());
+        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(toOriginForm(start.uri()));
     Map<String, String> query = new LinkedHashMap<>();
     String path;
     try {
@@ -135,6 +138,7 @@ final class HttpRequestReader {
           ErrorCode.REQUEST_TOO_LARGE, "more than " + HttpLimits.MAX_FIELDS + " query parameters");
     }
     Bytes content = bodySize == 0 ? Bytes.EMPTY : new Bytes(joinParts(bodyParts));
+    boolean isHttp10 = !start.protocolVersion().equals(HttpVersion.HTTP_1_1);
     clearBody();
     return new Result(
         new HttpRequest(
@@ -143,7 +147,13 @@ final class HttpRequestReader {
             query,
             HttpClientConnection.toMap(start.headers()),
             content),
-        start.protocolVersion().equals(HttpVersion.HTTP_1_1) && HttpUtil.isKeepAlive(start));
+        isHttp10,
+        !isHttp10 && HttpUtil.isKeepAlive(start));
+  }
+
+  /** Drops the scheme and the authority, which a client sends if it takes this for a proxy. */
+  private static String toOriginForm(String target) {
+    return target.startsWith("/") ? target : ABSOLUTE_PREFIX.matcher(target).replaceFirst("/");
   }
 
   private static String getOnlyValue(String name, List<String> values) {

@@ -10,25 +10,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2MultiplexHandler;
-import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -40,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   private static final String CODEC_NAME = "codec";
 
-  /** A client's default request rate. A proxy's connection carries many clients' cancellations. */
-  private static final int MAX_RESETS_PER_SECOND = 5_000;
+  /** A client that has left looks like one that waits. This exceeds a gateway's wait for a zone. */
+  private static final Duration HALF_CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -59,11 +52,13 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   /** The error that follows the waiting requests and ends the connection. */
   private @Nullable ApiError rejection;
 
-  private boolean isHttp2;
+  private @Nullable Http2Streams http2Streams;
+
+  private boolean hasInputEnded;
   private boolean isDiscardingInput;
   private boolean isClosing;
   private boolean isReceivingRequest;
-  private int openStreamCount;
+
   private int exchangeBodyBytes;
   private int streamSlotCount;
   private long waitingSince;
@@ -79,45 +74,37 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     this.waitingSince = loop.nanoTime();
   }
 
-  void start(@Nullable ServerTls tls) {
+  void start(@Nullable ServerTls tls, ServerTlsContext.Offloader offloader) {
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel.pipeline().addLast(gate);
+    if (server.isProxySource(channel)) {
+      channel.pipeline().addLast(new ProxyHeaderReader());
+    }
     if (tls != null) {
       onInput(); // The handshake counts toward the first request's timeout.
-      channel.pipeline().addLast(tls.createHandler(channel.alloc(), this::switchToHttp2));
+      channel
+          .pipeline()
+          .addLast(tls.createHandler(channel.alloc(), offloader, this::switchToHttp2));
     }
-    channel.pipeline().addLast(CODEC_NAME, createHttp1Codec()).addLast(this);
+    channel.pipeline().addLast(CODEC_NAME, createHttp1Decoder()).addLast(this);
   }
 
   private void switchToHttp2() {
-    Http2Settings settings =
-        Http2Settings.defaultSettings()
-            .maxConcurrentStreams(HttpLimits.MAX_PIPELINED_REQUESTS)
-            .maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES);
-    ChannelHandler streamInitializer =
-        new ChannelInitializer<Channel>() {
-          @Override
-          protected void initChannel(Channel stream) {
-            countStreams(1);
-            stream.closeFuture().addListener(_ -> countStreams(-1));
-            server.accept(stream, HttpServerConnection::startHttp2Stream);
-          }
-        };
-    isHttp2 = true;
-    ChannelHandler codec =
-        Http2FrameCodecBuilder.forServer()
-            .initialSettings(settings)
-            .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1)
-            .build();
-    channel.pipeline().replace(CODEC_NAME, CODEC_NAME, codec);
-    channel.pipeline().addAfter(CODEC_NAME, null, new Http2MultiplexHandler(streamInitializer));
+    http2Streams =
+        new Http2Streams(
+            stream -> server.accept(stream, HttpServerConnection::startHttp2Stream),
+            this::onStreamCountChanged);
+    http2Streams.install(channel.pipeline(), CODEC_NAME);
   }
 
-  private void countStreams(int change) {
-    openStreamCount += change;
+  private void onStreamCountChanged() {
     isReceivingRequest = false;
     waitingSince = loop.nanoTime();
-    server.setIdle(this, openStreamCount == 0);
+    server.setIdle(this, !hasOpenStreams());
+  }
+
+  private boolean hasOpenStreams() {
+    return http2Streams != null && http2Streams.countOpenStreams() > 0;
   }
 
   /** The stream's socket has a gate already, and its input is bounded by one request. */
@@ -126,19 +113,19 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     channel.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true), this);
   }
 
-  private static ChannelHandler createHttp1Codec() {
+  private static ChannelHandler createHttp1Decoder() {
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES)
             .setHeadersFactory(new LimitedHeaders(DefaultHttpHeadersFactory.headersFactory()))
             .setTrailersFactory(new LimitedHeaders(DefaultHttpHeadersFactory.trailersFactory()))
             .setMaxChunkSize(1 << 16);
-    return new HttpServerCodec(decoding);
+    return new HttpRequestDecoder(decoding);
   }
 
   /** Over HTTP/2 the input may be a control frame, and each stream has its own request timeout. */
   private void onInput() {
-    if (!isReceivingRequest && !isHttp2) {
+    if (!isReceivingRequest && http2Streams == null) {
       isReceivingRequest = true;
       waitingSince = loop.nanoTime();
     }
@@ -175,7 +162,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
         && HttpUtil.is100ContinueExpected(head)
         && exchange == null
         && waitingRequests.isEmpty()) {
-      write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      write(selectFormat(false).encodeContinue(), 0);
     }
   }
 
@@ -184,7 +171,8 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
       if (!waitingRequests.isEmpty()) {
         HttpRequestReader.Result next = waitingRequests.remove();
         exchangeBodyBytes = next.request().body().size();
-        NettyHttpExchange started = startExchange(next.request(), next.keepAlive());
+        NettyHttpExchange started =
+            startExchange(next.request(), next.isHttp10(), next.keepAlive());
         if (next.request().method().equals("OPTIONS")) {
           started.respondToPreflight();
         } else {
@@ -192,16 +180,28 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
         }
       } else if (rejection != null) {
         ApiError error = rejection;
-        startExchange(INVALID_REQUEST, false).fail(error);
+        startExchange(INVALID_REQUEST, false, false).fail(error);
       }
     }
     // Reading continues during an exchange, to notice a disconnect, until a request has to wait.
     gate.setPaused(!waitingRequests.isEmpty());
   }
 
-  private NettyHttpExchange startExchange(HttpRequest request, boolean keepAlive) {
+  private ResponseFormat selectFormat(boolean isHttp10) {
+    if (channel instanceof Http2StreamChannel) {
+      return ResponseFormat.HTTP_2;
+    }
+    return isHttp10 ? ResponseFormat.HTTP_1_0 : ResponseFormat.HTTP_1_1;
+  }
+
+  private Channel getSocket() {
+    return channel instanceof Http2StreamChannel ? channel.parent() : channel;
+  }
+
+  private NettyHttpExchange startExchange(
+      HttpRequest request, boolean isHttp10, boolean keepAlive) {
     server.setIdle(this, false);
-    exchange = new NettyHttpExchange(this, loop, request, keepAlive);
+    exchange = new NettyHttpExchange(this, loop, request, selectFormat(isHttp10), keepAlive);
     return exchange;
   }
 
@@ -209,15 +209,23 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     exchange = null;
     releaseExchange();
     waitingSince = loop.nanoTime();
-    TcpOptions.delayAcknowledgements(
-        channel instanceof Http2StreamChannel ? channel.parent() : channel);
+    TcpOptions.delayAcknowledgements(getSocket());
     server.recordResponse(status);
     server.setIdle(this, true);
-    if (!keepAlive) {
+    boolean hasMoreRequests = !waitingRequests.isEmpty() || rejection != null;
+    if (channel instanceof Http2StreamChannel && rejection == null) {
+      return; // The response's last frame closes the stream.
+    } else if (!keepAlive || (hasInputEnded && !hasMoreRequests)) {
+      closeWhenFlushed();
+    } else if (hasMoreRequests) {
+      loop.execute(this::startNextExchange);
+    }
+  }
+
+  private void closeWhenFlushed() {
+    if (!isClosing) {
       isClosing = true;
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> closeAfterResponse());
-    } else if (!waitingRequests.isEmpty() || rejection != null) {
-      loop.execute(this::startNextExchange);
     }
   }
 
@@ -239,7 +247,8 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   /** An HTTP/2 stream also keeps the connection that carries it. */
   boolean tryReserveStreamSlot() {
     int count = channel instanceof Http2StreamChannel ? 2 : 1;
-    boolean isReserved = isOpen() && server.getStreamSlots().tryAcquire(count);
+    boolean isReserved =
+        isOpen() && !hasInputEnded && !isDraining() && server.getStreamSlots().tryAcquire(count);
     streamSlotCount += isReserved ? count : 0;
     return isReserved;
   }
@@ -256,10 +265,10 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     return server.getUnsentResponses().tryMakeRoom();
   }
 
-  void write(HttpObject part) {
-    if (part instanceof HttpContent content && content.content().isReadable()) {
-      Runnable onWritten =
-          server.getUnsentResponses().addWrite(this, content.content().readableBytes());
+  /** {@code bodySize} counts toward the server's limit on unsent responses. */
+  void write(Object part, int bodySize) {
+    if (bodySize > 0) {
+      Runnable onWritten = server.getUnsentResponses().addWrite(this, bodySize);
       channel
           .write(part)
           .addListener(
@@ -277,7 +286,11 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Nullable InetAddress getPeerAddress() {
-    return channel.remoteAddress() instanceof InetSocketAddress peer ? peer.getAddress() : null;
+    return ProxyHeaderReader.findClientAddress(getSocket());
+  }
+
+  boolean isDraining() {
+    return server.isDraining();
   }
 
   String formatDate() {
@@ -318,7 +331,30 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
       return now - unwritableSince > limits.writeTimeout().toNanos();
     }
     Duration timeout = isReceivingRequest ? limits.requestTimeout() : limits.idleTimeout();
-    return exchange == null && openStreamCount == 0 && now - waitingSince > timeout.toNanos();
+    return exchange == null && !hasOpenStreams() && now - waitingSince > timeout.toNanos();
+  }
+
+  /**
+   * Closes an idle HTTP/2 connection with a GOAWAY, so that a request that crosses it is retried.
+   */
+  void closeAtLimit() {
+    if (http2Streams != null && !hasOpenStreams() && channel.isWritable() && !isClosing) {
+      isClosing = true;
+      channel.close();
+    } else {
+      abort();
+    }
+  }
+
+  /** Closes this connection unless a response is due, or a request may be on its way. */
+  void drain(long now, Duration minIdleTime) {
+    boolean isIdle = exchange == null && now - waitingSince >= minIdleTime.toNanos();
+    if (!isClosing && (http2Streams != null || streamSlotCount > 0)) {
+      isClosing = true;
+      channel.close(); // HTTP/2 sends a GOAWAY, and then waits for its open streams.
+    } else if (isIdle && !(channel instanceof Http2StreamChannel)) {
+      closeWhenFlushed();
+    }
   }
 
   void abort() {
@@ -326,8 +362,33 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     Sockets.abort(channel);
   }
 
+  /** A client that has only closed its output still gets its responses, except a stream. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    boolean isEndOfInput =
+        event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent;
+    if (!isEndOfInput || channel instanceof Http2StreamChannel) {
+      return;
+    }
+    hasInputEnded = true;
+    if (http2Streams != null || streamSlotCount > 0) {
+      abort();
+    } else if (exchange == null && waitingRequests.isEmpty()) {
+      closeWhenFlushed();
+    } else {
+      loop.schedule(HALF_CLOSE_TIMEOUT, this::abortIfAwaitingResponse);
+    }
+  }
+
+  private void abortIfAwaitingResponse() {
+    if (!isClosing) {
+      abort();
+    }
+  }
+
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
+    server.setWritable(this, channel.isWritable());
     if (!channel.isWritable()) {
       unwritableSince = loop.nanoTime();
     } else if (exchange != null) {

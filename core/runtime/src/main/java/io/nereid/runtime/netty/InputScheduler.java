@@ -127,15 +127,15 @@ final class InputScheduler {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof ChannelInputShutdownEvent) {
         hasInputEnded = true;
-        closeIfDrained(context);
+        reportEndIfDrained(context);
       } else {
         context.fireUserEventTriggered(event);
       }
     }
 
-    private void closeIfDrained(ChannelHandlerContext context) {
+    private void reportEndIfDrained(ChannelHandlerContext context) {
       if (hasInputEnded && input.isEmpty()) {
-        var _ = context.close();
+        context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
       }
     }
 
@@ -154,7 +154,7 @@ final class InputScheduler {
         }
         context.fireChannelReadComplete();
         updateAutoRead();
-        closeIfDrained(context);
+        reportEndIfDrained(context);
       }
     }
 

@@ -3,70 +3,104 @@ package io.nereid.runtime.netty;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /**
- * Selects the loop for each new connection. It uses as few loops as the load needs, because a busy
- * loop handles many events for each wake-up, with warm caches (journal/gateways.md). Owned by the
- * listener's loop.
+ * Tracks the load of a gateway's loops, and selects one for each new connection. Each loop gets
+ * only what the earlier ones cannot take, because a busy loop handles many events for each wake-up,
+ * with warm caches (journal/gateway-edge.md). Owned by the first loop, which also has work that no
+ * other can take.
  */
-final class LoopBalancer<T> {
+final class LoopBalancer {
   static final Duration WINDOW = Duration.ofMillis(100);
+
+  /** The weight of a window in the saturation, which so covers about the length of a visit. */
+  static final double SMOOTHING = 0.2;
 
   /** Rarer connections may be few, long and busy, so they are spread over all loops. */
   private static final int MIN_CONNECTIONS_PER_WINDOW = 10;
 
-  private static final double TARGET_UTILIZATION = 0.6;
+  /** Its tasks are short, so at this load a loop still delays them by less than a millisecond. */
+  private static final double TARGET_UTILIZATION = 0.85;
 
-  private final List<T> loops;
-  private final Predicate<T> isBacklogged;
-  private final LongSupplier clock;
-  private final LongSupplier cpuClock;
-  private long windowStartTime;
-  private long windowStartCpuNanos;
+  /** A higher one would oscillate, since a visit's work follows its accept. */
+  private static final double CONTROL_GAIN = 0.25;
+
+  private static final double MIN_SHARE = 0.01;
+
+  private final List<Loop> loops;
   private long windowConnectionCount;
-  private int activeCount;
+  private boolean isSpreading = true;
   private int nextIndex;
+  private volatile double saturation;
 
-  /** {@code cpuClock} returns the CPU time of all {@code loops}. Both clocks count nanoseconds. */
-  LoopBalancer(
-      List<T> loops, Predicate<T> isBacklogged, LongSupplier clock, LongSupplier cpuClock) {
-    this.loops = loops;
-    this.isBacklogged = isBacklogged;
-    this.clock = clock;
-    this.cpuClock = cpuClock;
-    this.windowStartTime = clock.getAsLong();
-    this.windowStartCpuNanos = cpuClock.getAsLong();
-    this.activeCount = loops.size();
+  /** Each of {@code busyClocks} returns the nanoseconds for which one loop has been busy. */
+  LoopBalancer(List<LongSupplier> busyClocks) {
+    this.loops = busyClocks.stream().map(Loop::new).toList();
   }
 
-  /** Returns a backlogged loop only if all are. */
-  T selectLoop() {
-    updateActiveCount();
-    windowConnectionCount++;
-    nextIndex = (nextIndex + 1) % activeCount;
-    for (int offset = 0; offset < loops.size(); offset++) {
-      T loop = loops.get((nextIndex + offset) % loops.size());
-      if (!isBacklogged.test(loop)) {
-        return loop;
-      }
+  /** Returns the index of a loop. */
+  int selectLoop() {
+    if (++windowConnectionCount <= MIN_CONNECTIONS_PER_WINDOW && isSpreading) {
+      nextIndex = (nextIndex + 1) % loops.size();
+      return nextIndex;
     }
-    return loops.get(nextIndex);
+    int index = 0;
+    while (index < loops.size() - 1 && !loops.get(index).tryTakeConnection()) {
+      index++;
+    }
+    return index;
   }
 
-  private void updateActiveCount() {
-    long windowNanos = clock.getAsLong() - windowStartTime;
-    if (windowNanos < WINDOW.toNanos()) {
-      return;
-    }
-    long cpuNanos = cpuClock.getAsLong();
-    double coreCount = (double) (cpuNanos - windowStartCpuNanos) / windowNanos;
-    activeCount =
-        windowConnectionCount * WINDOW.toNanos() < MIN_CONNECTIONS_PER_WINDOW * windowNanos
-            ? loops.size()
-            : Math.clamp((long) Math.ceil(coreCount / TARGET_UTILIZATION), 1, loops.size());
-    windowStartTime += windowNanos;
-    windowStartCpuNanos = cpuNanos;
+  /** Returns the used share of the loops' capacity, from 0 to 1. Thread-safe. */
+  double getSaturation() {
+    return saturation;
+  }
+
+  /** Must be called about every {@link #WINDOW}. */
+  void endWindow(long windowNanos) {
+    loops.forEach(loop -> loop.measureUtilization(windowNanos));
+    double mean = loops.stream().mapToDouble(loop -> loop.utilization).sum() / loops.size();
+    loops.forEach(loop -> loop.adjustShare(Math.max(TARGET_UTILIZATION, mean)));
+    // A first loop that is full without new connections limits all others.
+    double firstLoad = loops.getFirst().utilization * (1 - loops.getFirst().share);
+    double previous = saturation;
+    saturation = previous + SMOOTHING * (Math.max(mean, firstLoad) - previous);
+    isSpreading =
+        windowConnectionCount * WINDOW.toNanos() < MIN_CONNECTIONS_PER_WINDOW * windowNanos;
     windowConnectionCount = 0;
+  }
+
+  private static final class Loop {
+    final LongSupplier busyClock;
+    long busyNanos;
+    double utilization;
+
+    /** Of the connections that the earlier loops have left. */
+    double share = 1;
+
+    double credit;
+
+    Loop(LongSupplier busyClock) {
+      this.busyClock = busyClock;
+      this.busyNanos = busyClock.getAsLong();
+    }
+
+    boolean tryTakeConnection() {
+      credit += share;
+      boolean isTaken = credit >= 1;
+      credit -= isTaken ? 1 : 0;
+      return isTaken;
+    }
+
+    void measureUtilization(long windowNanos) {
+      long nanos = busyClock.getAsLong();
+      utilization = Math.min(1, (double) (nanos - busyNanos) / windowNanos);
+      busyNanos = nanos;
+    }
+
+    void adjustShare(double targetUtilization) {
+      double error = 1 - utilization / targetUtilization;
+      share = Math.clamp(share * (1 + CONTROL_GAIN * error), MIN_SHARE, 1);
+    }
   }
 }

@@ -5,24 +5,13 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the response to one request. Any origin may read it, since the API uses no cookies. */
+/** Writes the response to one request. */
 final class NettyHttpExchange implements HttpExchange {
   private static final int MAX_STREAM_BACKLOG_BYTES = 16 << 20;
   private static final Map<String, String> PREFLIGHT_HEADERS =
@@ -35,7 +24,8 @@ final class NettyHttpExchange implements HttpExchange {
   private final NettyEventLoop loop;
   private HttpRequest request;
   private final boolean isHead;
-  private final boolean keepAlive;
+  private final ResponseFormat format;
+  private boolean keepAlive;
   private final List<Runnable> tasksAwaitingWritable = new ArrayList<>(0);
   private Runnable disconnectListener = () -> {};
   private int status;
@@ -45,7 +35,9 @@ final class NettyHttpExchange implements HttpExchange {
       HttpServerConnection connection,
       NettyEventLoop loop,
       HttpRequest request,
+      ResponseFormat format,
       boolean keepAlive) {
+    this.format = format;
     this.connection = connection;
     this.loop = loop;
     this.isHead = request.method().equals("HEAD");
@@ -82,13 +74,7 @@ final class NettyHttpExchange implements HttpExchange {
     if (isOpen() && Responses.isLargeRead(request, body) && !connection.tryMakeRoomForResponse()) {
       Responses.sendError(this, Responses.TOO_MUCH_OUTPUT);
     } else if (isOpen()) {
-      HttpResponse response =
-          new DefaultFullHttpResponse(
-              HttpVersion.HTTP_1_1,
-              HttpResponseStatus.valueOf(status),
-              isHead ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(body));
-      HttpUtil.setContentLength(response, body.length);
-      writeHead(response, headers);
+      writeHead(status, headers, body.length, isHead ? Bytes.EMPTY.array() : body);
       complete();
     }
   }
@@ -108,10 +94,7 @@ final class NettyHttpExchange implements HttpExchange {
     if (isOpen()) {
       request = new HttpRequest(request.method(), request.path(), Map.of(), Map.of(), Bytes.EMPTY);
       connection.releaseBody();
-      HttpResponse response =
-          new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
-      HttpUtil.setTransferEncodingChunked(response, true);
-      writeHead(response, headers);
+      writeHead(status, headers, ResponseFormat.UNKNOWN_LENGTH, Bytes.EMPTY.array());
       if (isHead) {
         end();
       }
@@ -123,14 +106,16 @@ final class NettyHttpExchange implements HttpExchange {
     if (connection.getBacklogBytes() > MAX_STREAM_BACKLOG_BYTES) {
       connection.abort();
     } else if (isOpen() && chunk.length > 0) {
-      connection.write(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
+      connection.write(format.encodeChunk(chunk), chunk.length);
     }
   }
 
   @Override
   public void end() {
     if (isOpen()) {
-      connection.write(LastHttpContent.EMPTY_LAST_CONTENT);
+      if (!isHead || format == ResponseFormat.HTTP_2) {
+        connection.write(format.encodeEnd(), 0);
+      }
       complete();
     }
   }
@@ -174,24 +159,17 @@ final class NettyHttpExchange implements HttpExchange {
     }
   }
 
-  private void writeHead(HttpResponse response, Map<String, String> headers) {
+  private void writeHead(int code, Map<String, String> headers, int contentLength, byte[] body) {
     if (status != 0) {
       // A handler that fails in the middle of a stream cannot send an error response any more.
-      ReferenceCountUtil.release(response);
       connection.abort();
       return;
     }
-    response.headers().set(HttpHeaderNames.CACHE_CONTROL, "no-store");
-    headers.forEach(response.headers()::set);
-    response
-        .headers()
-        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*")
-        .set(HttpHeaderNames.DATE, connection.formatDate())
-        .set("x-content-type-options", "nosniff");
-    HttpUtil.setKeepAlive(response, keepAlive);
-    status = response.status().code();
-    connection.write(response);
+    keepAlive &= !connection.isDraining();
+    ResponseFormat.Head head =
+        new ResponseFormat.Head(code, headers, contentLength, keepAlive, connection.formatDate());
+    connection.write(format.encodeResponse(head, body), body.length);
+    status = code;
   }
 
   private void complete() {

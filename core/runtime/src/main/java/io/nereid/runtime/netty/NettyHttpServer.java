@@ -5,6 +5,9 @@ import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http2.Http2StreamChannel;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,7 +22,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP server that feeds a {@link Router}. Its state is owned by the event loop. */
@@ -30,6 +35,11 @@ public final class NettyHttpServer {
 
   /** A connection that has been idle for less is probably between two requests of one visit. */
   private static final Duration MIN_EVICTION_IDLE_TIME = Duration.ofSeconds(2);
+
+  /** During a drain, a connection that has been idle for less may get one more response. */
+  private static final Duration MAX_DRAIN_IDLE_TIME = Duration.ofSeconds(1);
+
+  private static final Duration DRAIN_PERIOD = Duration.ofMillis(50);
 
   /** Bounds the descriptors beyond the limit while another loop has yet to close its own. */
   private static final int MAX_PENDING_EVICTIONS = 64;
@@ -42,8 +52,10 @@ public final class NettyHttpServer {
   private final Semaphore streamSlots;
   private final UnsentResponses unsent;
   private final InputScheduler scheduler;
+  private final HandshakeQueue handshakes;
   private final Set<HttpServerConnection> connections = new HashSet<>();
   private final LinkedHashSet<HttpServerConnection> idleConnections = new LinkedHashSet<>();
+  private final Set<HttpServerConnection> unwritableConnections = new HashSet<>();
   private final long[] responsesByStatusClass = new long[6];
 
   /** The connections that other loops may still evict, as of the last sweep. */
@@ -51,6 +63,8 @@ public final class NettyHttpServer {
 
   private final Semaphore evictionSlots = new Semaphore(MAX_PENDING_EVICTIONS);
   private volatile List<NettyHttpServer> siblings = List.of();
+  private volatile Predicate<InetAddress> proxySources = _ -> false;
+  private boolean isDraining;
   private long bufferedBodyBytes;
   private long droppedConnections;
   private long handlerFailures;
@@ -84,7 +98,7 @@ public final class NettyHttpServer {
    * @param streamSlots the connections that streams may take. A stream is never idle, so it is
    *     never closed to admit a payer.
    */
-  public NettyHttpServer(
+  NettyHttpServer(
       NettyEventLoop loop,
       Router router,
       HttpLimits limits,
@@ -100,6 +114,7 @@ public final class NettyHttpServer {
     this.limits = limits;
     this.tls = tls;
     this.scheduler = new InputScheduler(loop);
+    this.handshakes = new HandshakeQueue(loop);
     loop.execute(() -> loop.scheduleRepeating(SWEEP_PERIOD, this::closeSlowConnections));
   }
 
@@ -107,40 +122,49 @@ public final class NettyHttpServer {
    * Lets each of {@code servers}, which share a connection count, close the others' idle
    * connections. Must be called before they listen.
    */
-  public static void shareIdleConnections(List<NettyHttpServer> servers) {
+  static void shareIdleConnections(List<NettyHttpServer> servers) {
     servers.forEach(server -> server.siblings = List.copyOf(servers));
   }
 
   /** Accepts connections until the loop closes. Must be called from outside the event loop. */
   public InetSocketAddress listen(InetSocketAddress address) {
+    Acceptor.Target target = new Acceptor.Target(loop, this::accept, handshakes::isBacklogged);
     return (InetSocketAddress)
-        Sockets.listen(loop, checkAddress(address), this::accept).localAddress();
+        Sockets.listen(loop, checkAddress(address), NetUtil.SOMAXCONN, () -> target).localAddress();
   }
 
-  /**
-   * Shares one port among {@code servers}, each on its own loop. While all are behind with their
-   * input, up to {@code backlog} new connections wait in the kernel, before their handshake.
-   */
-  public static InetSocketAddress listen(
-      InetSocketAddress address, int backlog, List<NettyHttpServer> servers) {
-    NettyHttpServer first = servers.getFirst();
-    LoopBalancer<Acceptor.Target> balancer =
-        new LoopBalancer<>(
-            servers.stream()
-                .map(
-                    it ->
-                        new Acceptor.Target(
-                            it.loop, it::acceptUnlessFull, it.scheduler::isBacklogged))
-                .toList(),
-            target -> target.isBacklogged().getAsBoolean(),
-            first.loop::nanoTime,
-            () -> servers.stream().mapToLong(server -> server.loop.getCpuNanos()).sum());
-    return (InetSocketAddress)
-        Sockets.listen(first.loop, first.checkAddress(address), backlog, balancer::selectLoop)
-            .localAddress();
+  /** Lets the connections from {@code sources} start with a PROXY protocol header. */
+  void setProxySources(Predicate<InetAddress> sources) {
+    proxySources = sources;
   }
 
-  private InetSocketAddress checkAddress(InetSocketAddress address) {
+  boolean isProxySource(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress peer
+        && proxySources.test(peer.getAddress());
+  }
+
+  /** Returns true if input or handshakes have waited too long. Thread-safe. */
+  boolean isBacklogged() {
+    return scheduler.isBacklogged() || handshakes.isBacklogged();
+  }
+
+  /** Closes each connection once it has its responses, and then runs {@code onDone}. */
+  void drain(Runnable onDone) {
+    isDraining = true;
+    long now = loop.nanoTime();
+    List.copyOf(connections).forEach(connection -> connection.drain(now, MAX_DRAIN_IDLE_TIME));
+    if (connections.isEmpty()) {
+      onDone.run();
+    } else {
+      loop.schedule(DRAIN_PERIOD, () -> drain(onDone));
+    }
+  }
+
+  boolean isDraining() {
+    return isDraining;
+  }
+
+  InetSocketAddress checkAddress(InetSocketAddress address) {
     if (tls == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
           "plain HTTP is allowed only on loopback; " + address.getHostString() + " requires TLS");
@@ -153,7 +177,7 @@ public final class NettyHttpServer {
   }
 
   /** Registers the sums over {@code servers}. Another loop's counters may be slightly behind. */
-  public static void registerMetrics(Metrics metrics, List<NettyHttpServer> servers) {
+  static void registerMetrics(Metrics metrics, List<NettyHttpServer> servers) {
     Function<ToLongFunction<NettyHttpServer>, LongSupplier> sum =
         counter -> () -> servers.stream().mapToLong(counter).sum();
     metrics.registerGauge(
@@ -179,12 +203,12 @@ public final class NettyHttpServer {
   }
 
   /** Refuses before the handshake, which costs most, so that admitted clients can finish. */
-  private void acceptUnlessFull(Channel channel) {
-    accept(channel, connection -> connection.start(tls), false);
+  void acceptUnlessFull(Channel channel) {
+    accept(channel, connection -> connection.start(tls, handshakes), false);
   }
 
   private void accept(Channel channel) {
-    accept(channel, connection -> connection.start(tls));
+    accept(channel, connection -> connection.start(tls, handshakes));
   }
 
   /** An HTTP/2 stream counts as a connection that carries one request. */
@@ -196,7 +220,11 @@ public final class NettyHttpServer {
       Channel channel, Consumer<HttpServerConnection> starter, boolean mayEvictRecent) {
     if (connectionCount.get() >= limits.maxConnections() && !evictConnection(mayEvictRecent)) {
       droppedConnections++;
-      channel.close();
+      if (channel instanceof Http2StreamChannel) {
+        Http2Streams.refuse(channel);
+      } else {
+        channel.close();
+      }
       return;
     }
     HttpServerConnection connection = new HttpServerConnection(this, loop, channel, scheduler);
@@ -243,11 +271,12 @@ public final class NettyHttpServer {
 
   private void closeSlowConnections() {
     long now = loop.nanoTime();
-    for (HttpServerConnection connection : List.copyOf(connections)) {
-      if (connection.hasTimedOut(now, limits)) {
-        dropConnection(connection);
-      }
-    }
+    // No other connection has a timeout, and a scan of all streams would take milliseconds.
+    Stream.concat(idleConnections.stream(), unwritableConnections.stream())
+        .filter(connection -> connection.hasTimedOut(now, limits))
+        .distinct()
+        .toList()
+        .forEach(this::dropConnection);
     closeStalledUploads(now);
     if (!siblings.isEmpty()) {
       evictableCount.set((int) idleConnections.stream().takeWhile(this::isEvictable).count());
@@ -278,7 +307,7 @@ public final class NettyHttpServer {
   void dropConnection(HttpServerConnection connection) {
     droppedConnections++;
     remove(connection);
-    connection.abort();
+    connection.closeAtLimit();
   }
 
   void remove(HttpServerConnection connection) {
@@ -286,7 +315,16 @@ public final class NettyHttpServer {
       connectionCount.decrementAndGet();
     }
     idleConnections.remove(connection);
+    unwritableConnections.remove(connection);
     unsent.remove(connection);
+  }
+
+  void setWritable(HttpServerConnection connection, boolean isWritable) {
+    if (isWritable) {
+      unwritableConnections.remove(connection);
+    } else if (connections.contains(connection)) {
+      unwritableConnections.add(connection);
+    }
   }
 
   UnsentResponses getUnsentResponses() {

@@ -50,10 +50,11 @@ public final class ServerTls {
   }
 
   /** See {@link ServerTlsContext#createHandler}. The caller enforces a handshake's timeout. */
-  ChannelHandler createHandler(ByteBufAllocator allocator, Runnable onHttp2) {
+  ChannelHandler createHandler(
+      ByteBufAllocator allocator, ServerTlsContext.Offloader offloader, Runnable onHttp2) {
     PublicIdentity current = publicIdentity;
     if (current == null) {
-      return defaultContext.createHandler(allocator, onHttp2);
+      return defaultContext.createHandler(allocator, offloader, onHttp2);
     }
     return new AbstractSniHandler<ServerTlsContext>(HttpLimits.MAX_HEADER_BYTES, 0) {
       @Override
@@ -66,7 +67,9 @@ public final class ServerTls {
       @Override
       protected void onLookupComplete(
           ChannelHandlerContext context, @Nullable String host, Future<ServerTlsContext> selected) {
-        context.pipeline().replace(this, null, selected.getNow().createHandler(allocator, onHttp2));
+        context
+            .pipeline()
+            .replace(this, null, selected.getNow().createHandler(allocator, offloader, onHttp2));
       }
     };
   }

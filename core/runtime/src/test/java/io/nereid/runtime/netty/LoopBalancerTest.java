@@ -2,57 +2,68 @@ package io.nereid.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoopBalancerTest {
-  private final Set<Integer> backloggedLoops = new HashSet<>();
-  private long time;
-  private long cpuNanos;
-  private final LoopBalancer<Integer> balancer =
-      new LoopBalancer<>(
-          List.of(0, 1, 2, 3), backloggedLoops::contains, () -> time, () -> cpuNanos);
+  private final long[] busyNanos = new long[4];
+  private final LoopBalancer balancer =
+      new LoopBalancer(
+          IntStream.range(0, 4).<LongSupplier>mapToObj(index -> () -> busyNanos[index]).toList());
 
   @Test
   void usesAsFewLoopsAsTheLoadNeeds() {
-    assertThat(selectLoops(100)).containsExactly(0, 1, 2, 3);
-    endWindow(0.3);
-    assertThat(selectLoops(100)).containsExactly(0);
-    endWindow(1);
-    assertThat(selectLoops(100)).containsExactly(0, 1);
-    endWindow(4);
-    assertThat(selectLoops(100)).containsExactly(0, 1, 2, 3);
+    assertThat(offerLoad(1_000, 0.8, 0)).containsExactly(1_000, 0, 0, 0);
+
+    int[] counts = offerLoad(1_000, 1.2, 0);
+    assertThat(counts[0]).isBetween(690, 730);
+    assertThat(counts[0] + counts[1]).isEqualTo(1_000);
+
+    assertThat(offerLoad(1_000, 0.5, 0)).containsExactly(1_000, 0, 0, 0);
+  }
+
+  @Test
+  void loadsAllLoopsEquallyNearTheirCapacity() {
+    assertThat(IntStream.of(offerLoad(1_000, 3.7, 0)))
+        .allMatch(count -> Math.abs(count - 250) < 10);
+    assertThat(balancer.getSaturation()).isBetween(0.9, 0.95);
   }
 
   @Test
   void spreadsRareConnectionsOverAllLoops() {
-    selectLoops(5);
-    endWindow(0.1);
-    assertThat(selectLoops(4)).containsExactly(0, 1, 2, 3);
+    assertThat(offerLoad(4, 0.1, 0)).containsExactly(1, 1, 1, 1);
   }
 
   @Test
-  void selectsBackloggedLoopOnlyIfAllAre() {
-    selectLoops(100);
-    endWindow(0.3);
-    backloggedLoops.addAll(List.of(0, 1));
-    assertThat(selectLoops(100)).containsExactly(2);
-    backloggedLoops.addAll(List.of(2, 3));
-    assertThat(selectLoops(100)).containsExactly(0);
+  void isSaturatedOnceTheFirstLoopIsFullOfItsOwnWork() {
+    offerLoad(1_000, 0.5, 0.6);
+    assertThat(balancer.getSaturation()).isLessThan(0.5);
+
+    offerLoad(1_000, 0.5, 1);
+    assertThat(balancer.getSaturation()).isGreaterThan(0.95);
   }
 
-  private void endWindow(double coreCount) {
-    time += LoopBalancer.WINDOW.toNanos();
-    cpuNanos += (long) (coreCount * LoopBalancer.WINDOW.toNanos());
-  }
-
-  private Set<Integer> selectLoops(int connectionCount) {
-    Set<Integer> selected = new HashSet<>();
-    for (int i = 0; i < connectionCount; i++) {
-      selected.add(balancer.selectLoop());
+  /**
+   * Returns the connections of each loop in the last of many windows.
+   *
+   * @param load the loops that the {@code connectionCount} connections of a window keep busy
+   * @param firstLoad the first loop's other work
+   */
+  private int[] offerLoad(int connectionCount, double load, double firstLoad) {
+    int[] counts = new int[busyNanos.length];
+    long windowNanos = LoopBalancer.WINDOW.toNanos();
+    for (int window = 0; window < 200; window++) {
+      Arrays.fill(counts, 0);
+      busyNanos[0] += (long) (firstLoad * windowNanos);
+      for (int count = 0; count < connectionCount; count++) {
+        int index = balancer.selectLoop();
+        counts[index]++;
+        busyNanos[index] += (long) (load * windowNanos / connectionCount);
+      }
+      balancer.endWindow(windowNanos);
     }
-    return selected;
+    return counts;
   }
 }

@@ -37,7 +37,7 @@ class TlsCloseTest {
                 }
               }
             },
-            tls.createHandler(server.alloc(), () -> {}));
+            tls.createHandler(server.alloc(), work -> work.get().run(), () -> {}));
     SslHandler handler =
         SslContextBuilder.forClient()
             .trustManager(AUTHORITY.getCertificate())

@@ -78,10 +78,10 @@ public final class Service {
     admissions.put(operation.id(), admission);
   }
 
-  /** Returns whether {@code operationId} is a read of this service. */
-  public boolean isRead(int operationId) {
+  /** An unknown operation is refused at once, like a write. */
+  public Operation.Priority getPriority(int operationId) {
     Entry<?> entry = entries.get(operationId);
-    return entry != null && entry.operation.priority() != Operation.Priority.WRITE;
+    return entry == null ? Operation.Priority.WRITE : entry.operation.priority();
   }
 
   /** Runs a gateway's call. A defect fails that call only: any client could stop every replica. */

@@ -1,5 +1,6 @@
 package io.nereid.peer.gateway;
 
+import io.nereid.peer.api.Operation;
 import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.Service;
@@ -124,7 +125,9 @@ public final class GatewayEndpoint {
   /** A gateway repeats a call that is slow, and a second execution would slow it further. */
   private void serve(NodeId gateway, GatewayTopics.Call call, long now) {
     Service service = services.get(call.zone());
-    boolean isRead = service != null && service.isRead(call.operationId());
+    Operation.Priority priority =
+        service == null ? Operation.Priority.WRITE : service.getPriority(call.operationId());
+    boolean isRead = priority != Operation.Priority.WRITE;
     CallReply reply = new CallReply(new CallId(gateway, call.id()), isRead, now);
     if (unanswered.putIfAbsent(reply.call, reply) != null) {
       return;
@@ -134,7 +137,7 @@ public final class GatewayEndpoint {
           ApiError.of(
               ErrorCode.WRONG_ZONE, network.getLocalNode() + " has no zone " + call.zone()));
     } else if (isRead) {
-      reads.add(() -> service.invoke(call.operationId(), call.arguments(), reply), reply);
+      reads.add(priority, () -> service.invoke(call.operationId(), call.arguments(), reply), reply);
     } else {
       service.invoke(call.operationId(), call.arguments(), reply);
     }

@@ -1,5 +1,6 @@
 package io.nereid.peer.gateway;
 
+import io.nereid.peer.api.Operation;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
@@ -20,14 +21,18 @@ final class ReadQueue {
   /** Below a gateway's timeouts. The gateways' limits on open requests bound the length. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** History waits behind the other reads, which payments need, and is refused sooner. */
+  private static final long MAX_HISTORY_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final ApiError OVERLOADED =
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many reads are waiting", 500);
 
-  private record Read(Runnable task, Reply<?> reply, long arrivalTime) {}
+  private record Read(Runnable task, Reply<?> reply, long deadline) {}
 
   private final EventLoop loop;
 
   private final Deque<Read> waiting = new ArrayDeque<>();
+  private final Deque<Read> waitingHistory = new ArrayDeque<>();
   private long spentNanos;
   private boolean isTurnScheduled;
 
@@ -36,16 +41,23 @@ final class ReadQueue {
   }
 
   /** Runs {@code task}, or fails {@code reply} if it has waited too long. */
-  void add(Runnable task, Reply<?> reply) {
-    waiting.add(new Read(task, reply, loop.nanoTime()));
+  void add(Operation.Priority priority, Runnable task, Reply<?> reply) {
+    if (priority == Operation.Priority.HISTORY) {
+      waitingHistory.add(new Read(task, reply, loop.nanoTime() + MAX_HISTORY_WAIT_NANOS));
+    } else {
+      waiting.add(new Read(task, reply, loop.nanoTime() + MAX_WAIT_NANOS));
+    }
     runReads(MIN_BUDGET_NANOS);
   }
 
   private void runReads(long budgetNanos) {
-    while (spentNanos < budgetNanos && !waiting.isEmpty()) {
-      Read read = waiting.remove();
+    while (spentNanos < budgetNanos && !(waiting.isEmpty() && waitingHistory.isEmpty())) {
       long startTime = loop.nanoTime();
-      if (startTime - read.arrivalTime > MAX_WAIT_NANOS) {
+      boolean takesHistory =
+          waiting.isEmpty()
+              || (!waitingHistory.isEmpty() && startTime - waitingHistory.element().deadline > 0);
+      Read read = (takesHistory ? waitingHistory : waiting).remove();
+      if (startTime - read.deadline > 0) {
         read.reply.fail(OVERLOADED);
       } else {
         read.task.run();

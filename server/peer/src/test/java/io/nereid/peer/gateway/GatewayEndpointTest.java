@@ -22,8 +22,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A node whose gateway takes nothing from their connection. */
+@Timeout(60)
 class GatewayEndpointTest {
   private static final Operation<Operation.NoArguments, Bytes> READ =
       Operation.of(1, Operation.Priority.READ, Operation.NoArguments.class, Bytes.class);
@@ -102,6 +104,35 @@ class GatewayEndpointTest {
         });
 
     assertThat(countAtNextTask.join()).isBetween(1, 99);
+  }
+
+  @Test
+  void runsOtherReadsBeforeHistoryAndRefusesHistoryFirst() {
+    Operation<Operation.NoArguments, Bytes> history =
+        Operation.of(3, Operation.Priority.HISTORY, Operation.NoArguments.class, Bytes.class);
+    service.addEncoded(history, (_, reply) -> reply.succeed(Bytes.EMPTY));
+    service.addEncoded(
+        READ,
+        (_, reply) -> {
+          LockSupport.parkNanos(Duration.ofMillis(150).toNanos());
+          reply.succeed(Bytes.EMPTY);
+        });
+
+    loop.runAndWait(
+        () -> {
+          deliverCall(0, READ, Bytes.EMPTY);
+          deliverCall(1, history, Bytes.EMPTY);
+          deliverCall(2, READ, Bytes.EMPTY);
+          deliverCall(3, READ, Bytes.EMPTY);
+        });
+    while (listResponses().size() < 4) {
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+
+    assertThat(listResponses())
+        .filteredOn(GatewayTopics.Failure.class::isInstance)
+        .extracting(it -> ((GatewayTopics.Failure) it).id())
+        .containsExactly(1L);
   }
 
   @Test

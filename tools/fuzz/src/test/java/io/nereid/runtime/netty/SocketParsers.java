@@ -11,9 +11,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
-import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.ReferenceCountUtil;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -48,7 +47,7 @@ public final class SocketParsers {
   }
 
   public static void readHttpRequests(byte[] input) {
-    EmbeddedChannel channel = new EmbeddedChannel(new HttpServerCodec());
+    EmbeddedChannel channel = new EmbeddedChannel(new HttpRequestDecoder());
     HttpRequestReader reader = new HttpRequestReader(SERVER);
     try {
       channel.writeInbound(Unpooled.wrappedBuffer(input));
@@ -61,9 +60,6 @@ public final class SocketParsers {
       }
     } catch (ApiException e) {
       assertThat(e.getError().code()).isIn(ErrorCode.MALFORMED, ErrorCode.REQUEST_TOO_LARGE);
-    } catch (DecoderException e) {
-      // Netty's own limit, on which the server closes the connection.
-      assertThat(e).hasMessageContaining("maxPipelineDepth");
     } finally {
       reader.discard();
       channel.finishAndReleaseAll();
