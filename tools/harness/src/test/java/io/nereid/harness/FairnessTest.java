@@ -210,6 +210,31 @@ class FairnessTest {
     assertThat(cluster.await(waiting)).allMatch(Outcome.Final.class::isInstance);
   }
 
+  @Test
+  void burstToOneRecipientOfAHealthyZoneDoesNotWait() {
+    List<Outcome> outcomes =
+        submitBatch(heavyUser, heavyUser.signPipeline(Collections.nCopies(1_000, shopper), 1));
+
+    assertThat(outcomes)
+        .hasSize(1_000)
+        .extracting(outcome -> ((Outcome.Final) outcome).receipt().debit().inclusion().block())
+        .containsOnly(((Outcome.Final) outcomes.getFirst()).receipt().debit().inclusion().block());
+  }
+
+  @Test
+  void waitingPaymentsOutlastALongStall() {
+    List<Submission> pipeline = heavyUser.signPipeline(Collections.nCopies(300, merchant), 1);
+    NodeId leader = cluster.waitForLeader(0);
+    cluster.listWatchtowers(1).forEach(Host::pause);
+    var _ = heavyUser.sendBatch(leader, pipeline.subList(0, 100));
+    simulation.runFor(Duration.ofSeconds(1));
+    var waiting = heavyUser.sendBatch(leader, pipeline.subList(100, pipeline.size()));
+    simulation.runFor(Duration.ofSeconds(4));
+    cluster.listWatchtowers(1).forEach(Host::resume);
+
+    assertThat(cluster.await(waiting)).hasSize(200).noneMatch(Outcome.Failed.class::isInstance);
+  }
+
   private List<Account> openChannelsUntilRefused(Account sender, int zone, long amount) {
     List<Account> opened = new ArrayList<>();
     while (true) {

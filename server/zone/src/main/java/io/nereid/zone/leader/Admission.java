@@ -43,6 +43,14 @@ final class Admission {
   private static final int MAX_OPEN_REQUESTS = 32_768;
   private static final int MAX_HELD_REQUESTS = 8_192;
 
+  /** Two full batches, so that an idle zone accepts a burst. */
+  private static final int MIN_UNRELEASED_LIMIT = 2 * Sequencer.MAX_SUBMISSIONS;
+
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** For this long after a request was shed, pipelines have gaps. */
+  private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** How long a transfer waits for a predecessor that travels on another connection. */
   private static final Duration HOLD_TIME = Duration.ofMillis(200);
 
@@ -52,10 +60,10 @@ final class Admission {
   private final ZoneClock clock;
   private final OpenReplies replies;
   private final Consumer<Request> onSequenceTaken;
-  private final OverloadControl overload = new OverloadControl();
+  private final DelayLimit limit;
   private final DelayedRejections rejections;
   private final ChannelLimit channelLimit;
-  private final RecipientShares recipientShares;
+  private final FairQueue fairQueue;
   private final OutflowShares outflowShares;
   private final RefusalShares refusalShares = new RefusalShares();
   private final Deque<Request> queue = new ArrayDeque<>();
@@ -67,6 +75,9 @@ final class Admission {
   private final Map<Hash, Held> held = new LinkedHashMap<>();
 
   private long releasedBlockTime;
+  private int verifyingCount;
+  private int loggedCount;
+  private long sheddingEndNanos;
 
   private record Held(Request request, long deadlineNanos) {}
 
@@ -92,29 +103,34 @@ final class Admission {
           onQueued.run();
         };
     this.channelLimit = new ChannelLimit(context, loop, state, links, onReady);
-    this.recipientShares =
-        new RecipientShares(context, loop, replies, links, this::startRequest, this::shedRequest);
+    this.fairQueue = new FairQueue(loop, links.listRoutes(), this::startRequest);
     this.outflowShares =
         new OutflowShares(
             loop,
             state,
             netDebitCap,
             request -> {
-              request.startNanos = loop.nanoTime(); // Its wait is no sign of overload.
+              request.startNanos = loop.nanoTime(); // Its wait is no sign of congestion.
               onReady.accept(request);
             });
+    this.limit = new DelayLimit(loop.nanoTime());
+    this.sheddingEndNanos = loop.nanoTime();
     this.rejections =
         new DelayedRejections(
-            loop, () -> overload.isHalfEmpty(queue.size()) && recipientShares.isHalfEmpty());
-    loop.scheduleRepeating(OverloadControl.INTERVAL, overload::startInterval);
-    loop.scheduleRepeating(HOLD_TIME.dividedBy(2), this::expireHeld);
+            () -> countUnreleased() <= getMaxUnreleased() / 2 && fairQueue.isHalfEmpty());
+    loop.scheduleRepeating(
+        TICK,
+        () -> {
+          expireHeld();
+          fairQueue.drain();
+          rejections.tick();
+        });
   }
 
   /** Decides before a request is even parsed. Returns false if it will fail {@code reply}. */
   boolean checkCapacity(Reply<?> reply) {
     if (replies.size() - rejections.size() < MAX_OPEN_REQUESTS
-        && queue.size() < overload.getMaxQueueLength()
-        && !overload.isWindowFull(queue.size())) {
+        && countUnreleased() < getMaxUnreleased()) {
       return true;
     }
     shedRequest(reply);
@@ -122,17 +138,23 @@ final class Admission {
   }
 
   void enqueue(Submission submission, Reply<Outcome> reply, boolean hasLookupCapacity) {
-    if (overload.isWindowFull(queue.size())) {
-      shedRequest(reply); // One batch request can be larger than the window.
+    // One batch request can be larger than the limit.
+    if (!checkCapacity(reply)) {
       return;
     }
-    if (isVerificationWasted(submission.terms(), hasLookupCapacity)) {
+    Transfer terms = submission.terms();
+    Channel channel = state.findChannel(terms.sender().key());
+    boolean isResubmission = channel != null && terms.sequence() <= channel.sequence();
+    if (isResubmission
+        ? !hasLookupCapacity
+        : channel != null && followsShedTransfer(terms, channel)) {
       rejections.reject(replies.track(reply));
       return;
     }
-    // Its refusal adds nothing to a link or a table, so it needs no share.
-    boolean isExpired = clock.getTime() > submission.terms().expiresAt();
-    if (!isExpired && exceedsShare(submission.terms())) {
+    // Neither a lookup nor the refusal of an expired transfer adds to a link or a table.
+    boolean needsShare = !isResubmission && clock.getTime() <= terms.expiresAt();
+    if (needsShare
+        && (refusalShares.isShareUsed(terms.sender()) || !fairQueue.hasCapacity(terms))) {
       shedRequest(reply);
       return;
     }
@@ -141,14 +163,20 @@ final class Admission {
       reply.fail(error);
       return;
     }
-    overload.onQueued(submission.terms().nextStateHash());
-    if (isExpired) {
-      Request request = new Request(replies, reply, submission, loop.nanoTime());
-      request.startNanos = request.arrivalNanos;
-      startRequest(request);
+    Request request = new Request(replies, reply, submission, loop.nanoTime());
+    if (needsShare) {
+      fairQueue.enqueue(request);
     } else {
-      recipientShares.enqueue(submission, reply);
+      startRequest(request);
     }
+  }
+
+  private int countUnreleased() {
+    return queue.size() + verifyingCount + loggedCount;
+  }
+
+  private long getMaxUnreleased() {
+    return limit.getMaxLength(MIN_UNRELEASED_LIMIT);
   }
 
   private void startRequest(Request request) {
@@ -165,7 +193,7 @@ final class Admission {
   void takeRequests(Round round) {
     while (!queue.isEmpty() && round.hasRequestCapacity()) {
       round.addRequest(queue.remove());
-      overload.onTaken();
+      verifyingCount++;
     }
   }
 
@@ -190,7 +218,8 @@ final class Admission {
         }
       }
     }
-    overload.onProposed(admitted.size());
+    verifyingCount = 0;
+    loggedCount += admitted.size();
     return admitted;
   }
 
@@ -223,19 +252,14 @@ final class Admission {
   /** Reports that the outcomes of one result of {@link #admit} are released. */
   void onReleased(List<Request> admitted) {
     if (!admitted.isEmpty()) {
-      overload.onReleased(admitted.size(), loop.nanoTime() - admitted.getLast().startNanos);
+      loggedCount -= admitted.size();
+      limit.recordCompletions(admitted.size(), loop.nanoTime());
     }
-  }
-
-  /** A resubmission has no share, since it adds nothing to a link or a table. */
-  private boolean exceedsShare(Transfer terms) {
-    return (refusalShares.isShareUsed(terms.sender()) || recipientShares.shouldShed(terms))
-        && terms.sequence() > state.getChannel(terms.sender()).sequence();
   }
 
   private void shedRequest(Reply<?> reply) {
     context.metrics().shedCount++;
-    overload.onShed();
+    sheddingEndNanos = loop.nanoTime() + SHEDDING_NANOS;
     rejections.reject(replies.track(reply));
   }
 
@@ -277,24 +301,11 @@ final class Admission {
     return false;
   }
 
-  /**
-   * Returns true for a resubmission that cannot be looked up, and for the successor of a shed one.
-   */
-  private boolean isVerificationWasted(Transfer terms, boolean hasLookupCapacity) {
-    Channel channel =
-        hasLookupCapacity && !overload.isShedding()
-            ? null
-            : state.findChannel(terms.sender().key());
-    if (channel == null) {
-      return false;
-    }
-    if (terms.sequence() <= channel.sequence()) {
-      return !hasLookupCapacity;
-    }
-    return overload.isShedding()
-        && terms.sequence() > channel.sequence() + 1
-        && !proposedStates.contains(terms.priorStateHash())
-        && !overload.isQueued(terms.priorStateHash());
+  /** Such a transfer would be verified, and then held in vain. */
+  private boolean followsShedTransfer(Transfer terms, Channel channel) {
+    return terms.sequence() > channel.sequence() + 1
+        && sheddingEndNanos - loop.nanoTime() > 0
+        && !fairQueue.contains(terms.priorStateHash());
   }
 
   private void expireHeld() {

@@ -1,8 +1,6 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.Reply;
-import io.nereid.runtime.EventLoop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -14,22 +12,20 @@ import java.util.function.BooleanSupplier;
  * event loop.
  */
 final class DelayedRejections {
-  private static final Duration PERIOD = Duration.ofMillis(125);
-  private static final int MAX_PERIOD_COUNT = 8;
+  private static final int MAX_TICK_COUNT = 10;
 
   /** Bounds the requests that wait here. Any further one is answered at once. */
   private static final int MAX_WAITING_COUNT = 65_536;
 
   private final BooleanSupplier canAcceptRetries;
   private List<Reply<?>> waiting = new ArrayList<>();
-  private int periodCount;
+  private int tickCount;
 
-  DelayedRejections(EventLoop loop, BooleanSupplier canAcceptRetries) {
+  DelayedRejections(BooleanSupplier canAcceptRetries) {
     this.canAcceptRetries = canAcceptRetries;
-    loop.scheduleRepeating(PERIOD, this::rejectIfDue);
   }
 
-  /** Fails {@code reply} within one second. */
+  /** Fails {@code reply} within {@value #MAX_TICK_COUNT} ticks. */
   void reject(Reply<?> reply) {
     if (waiting.size() >= MAX_WAITING_COUNT) {
       reply.fail(Admission.OVERLOADED);
@@ -42,14 +38,13 @@ final class DelayedRejections {
     return waiting.size();
   }
 
-  private void rejectIfDue() {
-    if (waiting.isEmpty()
-        || (++periodCount < MAX_PERIOD_COUNT && !canAcceptRetries.getAsBoolean())) {
+  void tick() {
+    if (waiting.isEmpty() || (++tickCount < MAX_TICK_COUNT && !canAcceptRetries.getAsBoolean())) {
       return;
     }
     List<Reply<?>> due = waiting;
     waiting = new ArrayList<>();
-    periodCount = 0;
+    tickCount = 0;
     due.forEach(reply -> reply.fail(Admission.OVERLOADED));
   }
 }

@@ -1,121 +1,101 @@
 package io.nereid.zone.leader;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Arrays;
 
 /**
- * The limits on one leader's payments to a zone that credits them more slowly than they are
- * offered. Each is what the zone credits in a fixed time, so it bounds the wait whatever the zone's
- * capacity. See journal/fairness.md. Owned by the event loop.
+ * How many payments beyond their recipients' shares one leader may have in flight to one zone. It
+ * is unlimited until the latency doubles, and then holds the latency there. See
+ * journal/admission.md.
  */
 final class DestinationWindow {
-  static final Duration INTERVAL = Duration.ofMillis(250);
+  private static final long INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
 
-  /** A round of retries can be this many intervals after the last one. */
-  private static final int RECOVERY_INTERVAL_COUNT = 6;
+  /** Longer than {@link #PROBE_PERIOD_MILLIS}. */
+  private static final int INTERVAL_COUNT = 40;
 
-  private static final long MIN_TARGET_LATENCY_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long MIN_TARGET_NANOS = Duration.ofMillis(25).toNanos();
 
-  /** What all senders together add to their windows, so that a small window grows. */
-  private static final int TOTAL_HEADROOM = 128;
+  /** Rounds of retries can be this far apart. */
+  private static final long RECOVERY_NANOS = Duration.ofMillis(1_500).toNanos();
 
-  /** With 48 senders, one merchant gets 5,000 payments a second even at a latency of 300 ms. */
-  private static final int MIN_HEADROOM = 32;
+  // The senders' own payments raise the latency that they measure. So all of them close their
+  // windows at the same time of day, and measure it without that queue.
+  private static final long PROBE_PERIOD_MILLIS = 4_000;
+  private static final long PROBE_MILLIS = 250;
 
-  private static final int MIN_WAITING_LIMIT = 256;
-  private static final int MIN_IN_FLIGHT_HEADROOMS = 24;
+  private final DelayLimit limit;
 
-  private static final int TYPICAL_INTERVAL_COUNT = 40;
+  /** The mean latencies of the last intervals that had a payment. */
+  private final long[] meanLatencies = new long[INTERVAL_COUNT];
 
-  private final int headroom;
-
-  /** The mean latencies of the last intervals without congestion, oldest first. */
-  private final Deque<Long> uncongestedLatencies = new ArrayDeque<>();
-
-  private long typicalLatencyNanos;
+  private int nextInterval;
+  private long intervalStartNanos;
   private long latencySumNanos;
-  private long finalCount;
-  private long priorFinalCount;
-  private long baseLatencyNanos = INTERVAL.toNanos();
-  private boolean hasFastPayment;
-  private int slowIntervalCount;
-  private int congestedIntervalsLeft;
+  private int finalCount;
+  private long targetNanos = DelayLimit.DURATION.toNanos();
+  private long congestionEndNanos;
+  private long waitEndNanos;
 
-  DestinationWindow(int zoneCount) {
-    headroom = Math.max(MIN_HEADROOM, TOTAL_HEADROOM / zoneCount);
+  DestinationWindow(long nowNanos) {
+    limit = new DelayLimit(nowNanos);
+    Arrays.fill(meanLatencies, targetNanos / 2);
+    intervalStartNanos = nowNanos;
+    congestionEndNanos = nowNanos;
+    waitEndNanos = nowNanos;
   }
 
-  /** One slow interval can be the end of a failover, so congestion needs two. */
-  void startInterval() {
-    if (hasFastPayment && !isCongested()) {
-      recordUncongestedLatency(latencySumNanos / finalCount);
-    }
-    latencySumNanos = 0;
-    slowIntervalCount = finalCount > 0 && !hasFastPayment ? slowIntervalCount + 1 : 0;
-    congestedIntervalsLeft =
-        slowIntervalCount >= 2 ? RECOVERY_INTERVAL_COUNT : Math.max(0, congestedIntervalsLeft - 1);
-    hasFastPayment = false;
-    priorFinalCount = finalCount;
-    finalCount = 0;
-  }
-
-  void recordFinal(long latencyNanos) {
-    finalCount++;
+  void recordFinal(long latencyNanos, long nowNanos) {
+    limit.recordCompletions(1, nowNanos);
     latencySumNanos += latencyNanos;
-    baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
-    hasFastPayment |= latencyNanos <= 4 * getTargetLatencyNanos();
-  }
-
-  /** Congestion lasts while the limits bind, since they are what keeps the latency low. */
-  void recordCongestion() {
-    congestedIntervalsLeft = RECOVERY_INTERVAL_COUNT;
-  }
-
-  boolean isCongested() {
-    return congestedIntervalsLeft > 0;
-  }
-
-  /** Returns how many payments to hot recipients may be in flight. */
-  long getHotLimit() {
-    return isCongested()
-        ? headroom + getFinalCount() * getWindowNanos() / INTERVAL.toNanos()
-        : Long.MAX_VALUE;
-  }
-
-  /** Returns how many payments may wait for {@link #getHotLimit}. */
-  long getWaitingLimit() {
-    return Math.max(MIN_WAITING_LIMIT, 3 * getFinalCount());
-  }
-
-  /** Returns how many payments to any recipients may be on a congested link. */
-  long getLinkLimit() {
-    return Math.max((long) MIN_IN_FLIGHT_HEADROOMS * headroom, 3 * getFinalCount());
-  }
-
-  /** The lower quartile, since a surge can raise the latency for seconds before it congests. */
-  private void recordUncongestedLatency(long latencyNanos) {
-    uncongestedLatencies.add(latencyNanos);
-    if (uncongestedLatencies.size() > TYPICAL_INTERVAL_COUNT) {
-      uncongestedLatencies.remove();
+    finalCount++;
+    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      endInterval(nowNanos);
     }
-    typicalLatencyNanos =
-        uncongestedLatencies.stream().sorted().toList().get((uncongestedLatencies.size() - 1) / 4);
   }
 
-  /**
-   * A window below the latency that payments have without any limit would shrink to its headroom,
-   * and the payments that it holds back would renew the congestion for ever.
-   */
-  private long getWindowNanos() {
-    return Math.max(getTargetLatencyNanos(), typicalLatencyNanos * 3 / 2);
+  void recordCongestion(long nowNanos) {
+    congestionEndNanos = nowNanos + RECOVERY_NANOS;
   }
 
-  private long getTargetLatencyNanos() {
-    return Math.max(MIN_TARGET_LATENCY_NANOS, 2 * baseLatencyNanos);
+  /** Congestion lasts while payments wait, since the window is what keeps the latency low. */
+  void recordWait(long nowNanos) {
+    recordCongestion(nowNanos);
+    waitEndNanos = congestionEndNanos;
   }
 
-  private long getFinalCount() {
-    return Math.max(finalCount, priorFinalCount);
+  boolean isCongested(long nowNanos) {
+    return congestionEndNanos - nowNanos > 0;
+  }
+
+  /** {@code timeMillis} is the time of day. */
+  long getSize(long nowNanos, long timeMillis) {
+    if (!isCongested(nowNanos)) {
+      return Integer.MAX_VALUE;
+    }
+    boolean isProbing =
+        waitEndNanos - nowNanos > 0 && timeMillis % PROBE_PERIOD_MILLIS < PROBE_MILLIS;
+    return isProbing ? 0 : limit.estimateCompletions(targetNanos);
+  }
+
+  DelayLimit getLimit() {
+    return limit;
+  }
+
+  private void endInterval(long nowNanos) {
+    long meanNanos = latencySumNanos / finalCount;
+    meanLatencies[nextInterval] = meanNanos;
+    nextInterval = (nextInterval + 1) % INTERVAL_COUNT;
+    long baseNanos = meanNanos;
+    for (long latencyNanos : meanLatencies) {
+      baseNanos = Math.min(baseNanos, latencyNanos);
+    }
+    targetNanos = Math.max(MIN_TARGET_NANOS, 2 * baseNanos);
+    if (meanNanos > targetNanos) {
+      recordCongestion(nowNanos);
+    }
+    intervalStartNanos = nowNanos;
+    latencySumNanos = 0;
+    finalCount = 0;
   }
 }

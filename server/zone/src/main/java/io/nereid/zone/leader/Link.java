@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A leader's exchange with one peer zone. Owned by the event loop. */
-final class Link {
+final class Link implements FairQueue.Route {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
 
   /** Longer than an election, so that a failover delays payments without refusing any. */
@@ -25,9 +25,6 @@ final class Link {
 
   /** An overloaded peer still credits something within this time, and a stalled one does not. */
   private static final long STALLED_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** A debit that a responsive peer has not credited for this long shows congestion. */
-  private static final Duration LAGGING_AGE = Duration.ofMillis(500);
 
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
   interface CreditListener {
@@ -120,14 +117,19 @@ final class Link {
     return channels;
   }
 
-  /** Returns false for a silent peer, whose election says nothing about its capacity. */
-  boolean isLagging() {
-    return getSilenceNanos(loop.nanoTime()) < LAGGING_AGE.toNanos()
-        && getPendingAge().compareTo(LAGGING_AGE) > 0;
+  @Override
+  public boolean isLagging() {
+    return getPendingNanos(loop.nanoTime()) > DelayLimit.DURATION.toNanos() && isResponsive();
   }
 
-  long countUncredited() {
-    return state.getLink(peer).sentCount() + 1 - credits.getNextSequence();
+  @Override
+  public long countBacklog() {
+    return isResponsive() ? state.getLink(peer).sentCount() + 1 - credits.getNextSequence() : 0;
+  }
+
+  /** A silent peer's election says nothing about its capacity. */
+  private boolean isResponsive() {
+    return getSilenceNanos(loop.nanoTime()) < DelayLimit.DURATION.toNanos();
   }
 
   /** Returns how long a peer that is not sealed has been silent. */
@@ -146,7 +148,8 @@ final class Link {
     return ledger.isRegistered(peer);
   }
 
-  boolean isDown() {
+  @Override
+  public boolean isDown() {
     return isDown(loop.nanoTime());
   }
 

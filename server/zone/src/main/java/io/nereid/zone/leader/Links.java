@@ -106,6 +106,13 @@ final class Links {
     return links.get(peer < zone ? peer : peer - 1);
   }
 
+  /** Returns the route to each zone, this one included. */
+  List<FairQueue.Route> listRoutes() {
+    List<FairQueue.Route> routes = new ArrayList<>(links);
+    routes.add(zone, FairQueue.Route.LOCAL);
+    return routes;
+  }
+
   /** Returns the totals of the link to {@code peer} in the released blocks. */
   LinkTotals getReleasedTotals(int peer) {
     return releasedBooks == null ? LinkTotals.ZERO : releasedBooks.getPeer(peer);

@@ -3,6 +3,7 @@ package io.nereid.zone.leader;
 import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
+import java.lang.classfile.Label;
 import org.jspecify.annotations.Nullable;
 
 /** The replies that a leader owes, so that all of them fail when it stops leading. */
@@ -40,6 +41,7 @@ final class OpenReplies {
     @Override
     public void succeed(T value) {
       if (close()) {
+        onCompleted(value);
         target.succeed(value);
       }
     }
@@ -47,9 +49,15 @@ final class OpenReplies {
     @Override
     public void fail(ApiError error) {
       if (close()) {
+        onCompleted(null);
         target.fail(error);
       }
     }
+
+    /**
+     * Runs once, before the target learns of the completion. {@code value} is null for a failure.
+     */
+    void onCompleted(@Nullable T value) {}
 
     boolean isOpen() {
       return open;

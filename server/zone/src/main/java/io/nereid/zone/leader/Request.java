@@ -8,6 +8,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A submission from its arrival until its outcome is sent. */
@@ -15,7 +16,7 @@ final class Request extends OpenReplies.Tracked<Outcome> {
   final Submission submission;
   final long arrivalNanos;
 
-  /** When its wait in {@link RecipientShares} ended. */
+  /** When its wait in {@link FairQueue} ended. */
   long startNanos;
 
   /** The ends of the stages of its {@link PaymentTrace}. */
@@ -33,6 +34,8 @@ final class Request extends OpenReplies.Tracked<Outcome> {
   /** Set by {@link ChannelLimit} if the state machine must not accept the transfer. */
   @Nullable RefusalReason refusal;
 
+  private @Nullable Consumer<Boolean> completionListener;
+
   Request(OpenReplies owner, Reply<Outcome> target, Submission submission, long arrivalNanos) {
     super(owner, target);
     this.submission = submission;
@@ -42,6 +45,18 @@ final class Request extends OpenReplies.Tracked<Outcome> {
 
   Transfer terms() {
     return submission.terms();
+  }
+
+  /** {@code listener} learns whether the outcome is final. */
+  void setCompletionListener(Consumer<Boolean> listener) {
+    completionListener = listener;
+  }
+
+  @Override
+  void onCompleted(@Nullable Outcome outcome) {
+    if (completionListener != null) {
+      completionListener.accept(outcome instanceof Outcome.Final);
+    }
   }
 
   /** Requires that a round has proposed this request. */

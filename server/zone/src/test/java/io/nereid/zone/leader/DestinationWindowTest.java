@@ -3,62 +3,100 @@ package io.nereid.zone.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.junit.jupiter.api.Test;
 
-/** One sender's window, whose destination once answered in 5 ms. */
+/** One sender's window in front of a zone with a fixed latency and a capacity, in steps of 1 ms. */
 class DestinationWindowTest {
-  private static final long INTERVAL_MILLIS = DestinationWindow.INTERVAL.toMillis();
+  private static final long MILLISECOND = Duration.ofMillis(1).toNanos();
 
-  private final DestinationWindow window = new DestinationWindow(4);
+  private record Payment(long startMillis, long endMillis) {}
+
+  private record Result(long finalPerSecond, long maxLatencyMillis, long maxWaitingCount) {}
+
+  private final DestinationWindow window = new DestinationWindow(0);
+  private final Deque<Payment> inFlight = new ArrayDeque<>();
+  private long nowMillis;
+  private long waitingCount;
+  private double busyUntilMillis;
 
   @Test
-  void regainsItsRateAfterAPauseAtALatencyAboveTheTarget() {
-    long latencyMillis = 70;
-    int offeredCount = 320;
-    runIntervals(4, 5, 5);
-    runIntervals(32, offeredCount, latencyMillis);
+  void holdsNothingBackBelowTheCapacity() {
+    runLoad(2, 1, 40, 10);
 
-    long finalCount = 0;
-    for (int interval = 0; interval < 12; interval++) {
-      window.recordCongestion();
-      finalCount = window.getHotLimit() * INTERVAL_MILLIS / latencyMillis;
-      runIntervals(1, Math.min(2 * offeredCount, finalCount), latencyMillis);
-    }
-
-    assertThat(finalCount).isGreaterThan(offeredCount);
+    assertThat(runLoad(20, 9, 40, 10).maxWaitingCount).isZero();
   }
 
   @Test
-  void staysShortWhenASurgeRaisesTheLatency() {
-    runIntervals(32, 100, 5);
-    runIntervals(2, 1_000, 90);
+  void keepsTheLatencyLowAndTheZoneBusyInALongOverload() {
+    runLoad(2, 1, 10, 10);
+    runLoad(5, 30, 10, 10);
 
-    for (int interval = 0; interval < 40; interval++) {
-      window.recordCongestion();
-      runIntervals(1, 1_000, 90);
-    }
+    Result result = runLoad(120, 30, 10, 10);
 
-    assertThat(window.getHotLimit()).isEqualTo(32 + 1_000 * 25 / INTERVAL_MILLIS);
+    assertThat(result.maxLatencyMillis).isLessThan(35);
+    assertThat(result.finalPerSecond).isGreaterThan(9_500);
   }
 
   @Test
   void staysShortWhenTheSurgeTakesSecondsToCongestTheZone() {
-    runIntervals(32, 100, 5);
-    runIntervals(12, 500, 40);
-    runIntervals(12, 1_000, 90);
+    runLoad(8, 1, 10, 10);
+    runLoad(10, 10, 10, 9.9);
+    runLoad(5, 30, 10, 9.9);
 
-    window.recordCongestion();
-    runIntervals(1, 1_000, 90);
-
-    assertThat(window.getHotLimit()).isEqualTo(32 + 1_000 * 25 / INTERVAL_MILLIS);
+    assertThat(runLoad(20, 30, 10, 9.9).maxLatencyMillis).isLessThan(35);
   }
 
-  private void runIntervals(int intervalCount, long finalCount, long latencyMillis) {
-    for (int interval = 0; interval < intervalCount; interval++) {
-      for (long index = 0; index < finalCount; index++) {
-        window.recordFinal(Duration.ofMillis(latencyMillis).toNanos());
+  @Test
+  void regainsItsRateWhenTheZoneTurnsSlowerForGood() {
+    runLoad(8, 5, 5, 100);
+    runLoad(12, 5, 70, 100);
+
+    Result result = runLoad(10, 5, 70, 100);
+
+    assertThat(result.maxWaitingCount).isZero();
+    assertThat(result.finalPerSecond).isEqualTo(5_000);
+  }
+
+  @Test
+  void delayLimitFollowsTheRate() {
+    runLoad(5, 10, 10, 100);
+    assertThat(window.getLimit().getMaxLength(256)).isBetween(4_900L, 5_100L);
+
+    runLoad(5, 0, 10, 100);
+    window.recordFinal(MILLISECOND, nowMillis * MILLISECOND);
+    assertThat(window.getLimit().getMaxLength(256)).isEqualTo(256);
+  }
+
+  /** The rates are in payments a millisecond. */
+  private Result runLoad(int seconds, int offeredRate, int latencyMillis, double capacity) {
+    long finalCount = 0;
+    long maxLatencyMillis = 0;
+    long maxWaitingCount = 0;
+    for (long endMillis = nowMillis + 1_000L * seconds; nowMillis < endMillis; nowMillis++) {
+      long nowNanos = nowMillis * MILLISECOND;
+      while (!inFlight.isEmpty() && inFlight.element().endMillis <= nowMillis) {
+        long millis = nowMillis - inFlight.remove().startMillis;
+        window.recordFinal(millis * MILLISECOND, nowNanos);
+        maxLatencyMillis = Math.max(maxLatencyMillis, millis);
+        finalCount++;
       }
-      window.startInterval();
+      waitingCount =
+          Math.min(
+              waitingCount + offeredRate,
+              window.getLimit().getMaxLength(FairQueue.MIN_WAITING_LIMIT));
+      while (waitingCount > 0
+          && inFlight.size() - FairQueue.RECIPIENT_SHARE < window.getSize(nowNanos, nowMillis)) {
+        waitingCount--;
+        busyUntilMillis = Math.max(busyUntilMillis, (double) nowMillis) + 1 / capacity;
+        inFlight.add(new Payment(nowMillis, (long) busyUntilMillis + latencyMillis));
+      }
+      if (waitingCount > 0) {
+        window.recordWait(nowNanos);
+      }
+      maxWaitingCount = Math.max(maxWaitingCount, waitingCount);
     }
+    return new Result(finalCount / seconds, maxLatencyMillis, maxWaitingCount);
   }
 }
