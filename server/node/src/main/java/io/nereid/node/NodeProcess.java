@@ -29,6 +29,7 @@ final class NodeProcess {
   static void run(List<HostedNode.Directories> directories) throws InterruptedException {
     long startTime = System.nanoTime();
     requireHeap(directories);
+    HeapTarget.start();
     List<HostedNode> nodes = startNodes(directories);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNodes(nodes), "node-shutdown"));
     // Compiling the vector verifier would take CPU time from the log's replay and the elections.

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -18,16 +17,8 @@ import java.util.stream.Stream;
 public final class JvmOptions {
   public static final String FILE_NAME = "jvm.options";
 
-  /** A zone of 260,000 channels, and the garbage that is promoted between two marking cycles. */
-  private static final int INITIAL_MIB_PER_ZONE = 112;
-
   /** Holds a zone at its default channel limit. */
   private static final int MAX_MIB_PER_ZONE = 1_536;
-
-  private static final int MIN_YOUNG_MIB = 96;
-
-  /** Fills in about 2 s at the peak load of a zone server (journal/collector-pauses.md). */
-  private static final int MAX_YOUNG_MIB = 384;
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
@@ -83,8 +74,10 @@ public final class JvmOptions {
 
   private static List<String> listHeapOptions(NodeId.Role role, int zoneCount) {
     return switch (role) {
-      // One zone's process stays below 512 MiB (journal/overload.md).
-      case ZONE -> listZoneHeapOptions(zoneCount);
+      // G1 would pause for 10 to 20 ms every second (journal/collector-pauses.md). The node raises
+      // the target with its channels.
+      case ZONE ->
+          listPauselessHeapOptions(512 + 48 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount);
       // Holds the caches and each zone's tables. Every payment would wait for G1's pauses
       // (journal/acceptor.md).
       case WATCHTOWER -> listPauselessHeapOptions(768 + 24 * zoneCount);
@@ -107,69 +100,18 @@ public final class JvmOptions {
    * Returns the options of ZGC, which exceeds {@code softMaxMib} only to avoid an allocation stall.
    */
   private static List<String> listPauselessHeapOptions(int softMaxMib) {
+    return listPauselessHeapOptions(softMaxMib, Math.max(4_096, 2 * softMaxMib));
+  }
+
+  private static List<String> listPauselessHeapOptions(int softMaxMib, int maxMib) {
     return List.of(
         "-XX:-UseG1GC",
         "-XX:+UseZGC",
         "-Xms256m",
         "-XX:SoftMaxHeapSize=" + softMaxMib + "m",
-        "-Xmx" + Math.max(4_096, 2 * softMaxMib) + "m",
+        "-Xmx" + maxMib + "m",
         // Most kernels give ZGC's heap no huge pages, and it would warn at each start.
         "-Xlog:pagesize=off",
         "-Xlog:pagesize=off:stderr");
-  }
-
-  private static List<String> listZoneHeapOptions(int zoneCount) {
-    List<String> options =
-        listStableHeapOptions(
-            24 * zoneCount,
-            INITIAL_MIB_PER_ZONE * (zoneCount + 1),
-            512 + MAX_MIB_PER_ZONE * zoneCount);
-    if (zoneCount > 1) {
-      // The default grows with the heap limit, until the young generation has too few regions.
-      options.add("-XX:G1HeapRegionSize=2m");
-    }
-    return options;
-  }
-
-  /**
-   * Returns the options of a heap that exceeds its initial size only for live data. By default it
-   * would grow with the garbage that overload promotes (journal/overload.md).
-   */
-  private static List<String> listStableHeapOptions(int requestedYoungMib, int oldMib, int maxMib) {
-    int youngMib = Math.clamp(requestedYoungMib, MIN_YOUNG_MIB, MAX_YOUNG_MIB);
-    List<String> options =
-        new ArrayList<>(
-            List.of(
-                "-Xms" + (youngMib + oldMib) + "m",
-                "-Xmx" + maxMib + "m",
-                // Without spare CPU every pause is long. G1 would respond by shrinking the young
-                // generation, which promotes more, and by expanding the heap, which postpones
-                // marking.
-                "-XX:NewSize=" + youngMib + "m",
-                "-XX:MaxNewSize=" + youngMib + "m",
-
-                // Payments in flight must fit the survivor space, or they are promoted and then
-                // marked.
-                "-XX:SurvivorRatio=5",
-                "-XX:TargetSurvivorRatio=90",
-                "-XX:G1ExpandByPercentOfAvailable=0",
-                "-XX:GCTimeRatio=1",
-                // G1 applies this after marking, while the garbage still counts as used. With a
-                // higher
-                // ratio, each cycle would expand the heap.
-                "-XX:MinHeapFreeRatio=20",
-                // Memory that is returned must be faulted in again, during a pause.
-                "-XX:MaxHeapFreeRatio=100"));
-    if (youngMib == MAX_YOUNG_MIB) {
-      // With seconds between collections, what survives two is permanent. Little else is promoted,
-      // so marking need only start in a nearly full old generation. It would otherwise never stop.
-      // The option counts the whole heap, which G1 expands until the threshold is reachable.
-      options.addAll(
-          List.of(
-              "-XX:MaxTenuringThreshold=1",
-              "-XX:-G1UseAdaptiveIHOP",
-              "-XX:InitiatingHeapOccupancyPercent=" + 90 * oldMib / (youngMib + oldMib)));
-    }
-    return options;
   }
 }

@@ -1,0 +1,14 @@
+package io.nereid.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeapTargetTest {
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "440, 1000", "1600, 2300", "3600, 4000"})
+  void followsTheLiveDataBetweenTheConfiguredTargetAndTheLimit(long liveBytes, long expected) {
+    assertThat(HeapTarget.computeTarget(1_000, liveBytes, 4_000)).isEqualTo(expected);
+  }
+}
