@@ -47,3 +47,20 @@ Three alternating runs of the one-machine batching command, with all changes of 
 | After | 35, 31, 30 | 74, 69, 66 | 551, 520, 515 | 1,785 to 1,844 |
 
 The ranges overlap, so the gain is not proven, and it is far smaller than the collector's share of the profile had suggested.
+
+## Zone servers on ZGC
+
+The target became a longest pause of 2 ms, which G1 misses even with nothing but the payments in flight to copy. 16 zones, 210,000 channels and 6,000 payments a second, on 8 shared cores; the safepoints
+of three servers in the last 32 s, including the time to reach them:
+
+| Collector | Load average | Pauses | p50; p90; longest, ms | Their sum, ms | Collector's threads |
+| --- | --- | --- | --- | --- | --- |
+| G1, 38d83f2c | 83 | 31 | 40; 87; 135 | 1,519 | 4.7% of the CPU time, in another run |
+| G1 | 46 | 38 | 13; 19; 21 | 484 | |
+| ZGC | 48 | 102 | 0.15; 2.0; 21 | 102 | |
+| ZGC | 61 | 94 | 0.19; 5.7; 32 | 171 | 2.8% |
+
+No run had an allocation stall. ZGC's long pauses are probably waits for a thread that has no core. Latency and CPU time followed the machine's load, so these runs do not rank the collectors by either.
+
+ZGC has no heap that grows only with live data: above `SoftMaxHeapSize` it collects without a break, and without that option it fills the heap limit. So a node sets the option each second, from the old generation's size.
+The channels and the title tree were in primitive arrays already. They stay on the heap, where ZGC has no reference in them to trace.

@@ -28,3 +28,16 @@ by the checkpoint, so it was pure overhead. It then ran only while at most half 
 The mistake was the timing, not the slicing. In the last twelfth of an epoch only about a sixth of those leaves change again, so a dense zone
 starts then, with slices of an eighth of its changed leaves. Slices follow batches, so an overloaded zone gets few of them: with batches
 50 ms apart and slices of a twelfth, 70% of the hashing was still at the checkpoint. The effect on p99 was not measured by itself.
+
+## On a worker
+
+At full size the tree still took 6.2 ms of a leader's loop for each zone and epoch, in slices of over 1 ms and a burst at the checkpoint. The lattice hash was flushed at every fourth entry, for the replicas' comparison.
+In a profile of 16 zones at 6,000 payments a second, the two were 4.7% and 3.9% of a server's CPU time, all on the loops.
+
+The loop now copies the changed rows, 256 at a time, and a worker hashes them. In the last sixteenth of the epoch it hands over every 16 rows, and the worker hashes up to the root. Whoever needs the tree first runs
+the steps that remain, so the result does not depend on the worker. Both together were then 4.8% of the CPU time, on the workers. The two profiles had different rounds and machine loads.
+
+| Rejected | Why |
+| --- | --- |
+| One job shortly before the checkpoint | All groups of a server would take a core each for 40 ms, at the same moment |
+| A worker computes an overlay that the loop installs | Installing it costs the same cache misses as hashing |

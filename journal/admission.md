@@ -1,0 +1,30 @@
+# One fair queue and one delay limit
+
+## Problem
+
+Admission had five controllers: the zone's queue, its unreleased submissions, each link, the hot recipients' window and their waiting queue. Each had its own interval, threshold and notion of congestion, and
+three earlier bugs were in the estimate of the usual latency. A payment that had waited 1.5 s was shed. At full size, the busiest merchants' zone answered `overloaded` 82 times a second at half the target rate.
+Which limit did that was not recorded. One candidate is the window of 1,024 submissions, which a single release of over 250 ms switched on.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fixed share for each recipient, and no window | No estimate at all, but one merchant and two zones get 64 payments for each round trip |
+| A window at all times | A pipeline of 1,000 payments to one recipient would take four round trips on an idle link |
+| Admit while the oldest payment in flight is young, as CoDel does | The whole waiting queue enters whenever the gate opens |
+| The recipient's zone reports that its CPU is saturated | Its leader is idle while it waits for saturated followers or watchtowers |
+| A target from the lowest latency of the term, or of uncongested times | The earlier design. A zone that turns slower throttles its busiest merchant for as long as it stays slow |
+| A target from the lowest recent latency | The senders' own queue raises it in every period |
+| **That, and all senders close their windows together for 250 ms of every 4 s**, as BBR probes its round trip | Chosen. They agree on the moment by the time of day, without a message |
+
+Wrong clocks make the probes less effective, so the target can rise toward the delay limit. They affect nothing else.
+
+Every queue's limit is now one exponentially decayed count of its completions. It decays only at a completion, so a failover does not shrink it.
+
+`DestinationWindowTest` runs the window against a model of a zone, with a latency of 10 ms and 10,000 payments a second. Offered three times that for two minutes, the latency stays under 35 ms, and the goodput above 95%.
+After the latency rises from 5 to 70 ms for good, the full rate is back within 12 s.
+
+## What stays
+
+The shares of the net debit cap, the channel limit and the refusal table are caps on money and state, and are unchanged. So is the delayed `overloaded`, which [overload](overload.md) needed.
