@@ -14,7 +14,7 @@ A round verified all its signatures after it had closed. At full size and 15,000
 | One frame for each group, with the counts of all pairs in every heartbeat | Needs no state, but its bytes still grow with the pairs |
 | A hash of the counts in the heartbeat | The receiver cannot compute it while segments are in flight or being pulled |
 | Acknowledged, retransmitted frames | A second recovery mechanism beside the pull from the watchtowers |
-| **Numbered frames with only changes; after a gap the receiver asks for all counts** | Chosen. A heartbeat has 25 bytes, and the pull stays the only recovery |
+| **Numbered frames with only changes; after a gap the receiver asks for all counts** | Chosen. A heartbeat has 24 bytes, and the pull stays the only recovery |
 
 Nine groups send 240 heartbeats a second between them, whatever the zone count. A zone that starts to lead, a segment that fails verification and a zone that is not registered yet all
 ask for the counts in the same way, so no table of the peers' counts is kept. A group that serves no zone sends nothing, or the old replicas of a rebuilt group would attract its peers' frames.

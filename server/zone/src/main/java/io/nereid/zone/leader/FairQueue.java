@@ -142,11 +142,12 @@ final class FairQueue {
       return true;
     }
     Recipient recipient = destination.recipients.get(terms.recipient().key().value());
-    return recipient != null && mustWait(recipient)
-        ? destination.waitingCount < getMaxWaitingCount(destination)
-        : destination.route.countBacklog()
-                < destination.window.getLimit().getMaxLength(MIN_LINK_LIMIT)
-            || destination.route.isDown();
+    if (recipient != null && mustWait(recipient)) {
+      return destination.waitingCount < getMaxWaitingCount(destination);
+    }
+    return destination.route.countBacklog()
+            < destination.window.getLimit().getMaxLength(MIN_LINK_LIMIT)
+        || destination.route.isDown();
   }
 
   /** Returns whether at least half of each queue is free. */
