@@ -82,7 +82,8 @@ final class Funding {
   }
 
   private int getFundingZone(int ordinal) {
-    boolean isCrossZone = ordinal < CROSS_ZONE_ACCOUNTS && workload.allowsCrossZoneFunding();
+    boolean isCrossZone =
+        shard.getAccount(ordinal) < CROSS_ZONE_ACCOUNTS && workload.allowsCrossZoneFunding();
     int offset = isCrossZone ? ordinal / context.getZoneCount() : 0;
     return (context.keys().getZone(shard.getAccount(ordinal)) + offset) % context.getZoneCount();
   }
