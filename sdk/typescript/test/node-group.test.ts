@@ -69,3 +69,28 @@ test('calls with short timeouts leave a silent node', async () => {
   await assert.rejects(group.fetchValue(keepBytes, { path: '', signal: controller.signal }));
   assert.deepEqual(await group.streamChunks(request).next(), { done: false, value: new Uint8Array() });
 });
+
+/** Returns the times between the requests of a call that gets `refusals`, and then an answer. */
+async function measureWaitMillis(refusals: Response[]): Promise<number[]> {
+  const times: number[] = [];
+  const { group } = createGroup({
+    a: () => refusals[times.push(performance.now()) - 1] ?? new Response('answer'),
+  });
+  await group.fetchValue(keepBytes, { path: '', signal: undefined });
+  return times.slice(1).map((time, index) => time - (times[index] ?? 0));
+}
+
+test('each refusal for overload doubles the requested wait', async () => {
+  const body = { code: 'overloaded', message: '', outcome_known: false, retry_after_millis: 50 };
+  const waits = await measureWaitMillis([0, 1, 2].map(() => Response.json(body, { status: 429 })));
+  assert.deepEqual(
+    waits.map((wait, index) => wait >= 49 * 2 ** index),
+    [true, true, true],
+  );
+});
+
+test("a proxy's Retry-After delays the retry", async () => {
+  const refusal = new Response('<h1>Busy</h1>', { status: 503, headers: { 'retry-after': '1' } });
+  const [wait = 0] = await measureWaitMillis([refusal]);
+  assert.ok(wait >= 990, `waited ${wait} ms`);
+});

@@ -23,6 +23,26 @@ const IDLE_TIMEOUT_MILLIS = 4000;
 /** Longer than a redirect or an election takes. */
 const OUTAGE_MILLIS = 1000;
 const FAST_RETRY_COUNT = 24;
+/** Each refusal for overload doubles the wait that the node asks for, up to this. */
+const MAX_OVERLOAD_DELAY_MILLIS = 2000;
+/** A longer `Retry-After` would outlast a transfer. */
+const MAX_RETRY_AFTER_SECONDS = 30;
+
+/** The `Retry-After` of a failure's response, which is all that the refusal of a proxy carries. */
+const headerDelays = new WeakMap<Error, number>();
+
+function parseRetryAfterMillis(headers: FetchResponse['headers']): number {
+  const value = headers?.get('retry-after') ?? '';
+  return /^\d+$/.test(value) ? 1000 * Math.min(Number(value), MAX_RETRY_AFTER_SECONDS) : 0;
+}
+
+/** Returns the least wait after `error`, which ended attempt `attemptIndex`. */
+function computeRequestedMillis(error: Error, attemptIndex: number): number {
+  if (!(error instanceof ApiError)) return headerDelays.get(error) ?? 0;
+  const millis = error.body.leaderUrl === undefined ? error.body.retryAfterMillis : 0;
+  if (error.code !== 'overloaded') return millis;
+  return Math.max(millis, Math.min(millis * 2 ** Math.min(attemptIndex, 16), MAX_OVERLOAD_DELAY_MILLIS));
+}
 
 export interface NodeRequest {
   readonly path: string;
@@ -115,6 +135,7 @@ export class NodeGroup {
     const startTime = performance.now();
     let isUnanswered = true;
     let isComplete = false;
+    let headerDelayMillis = 0;
     try {
       idleDeadline.throwIfAborted();
       const response = await this.fetch(url, {
@@ -126,6 +147,7 @@ export class NodeGroup {
       });
       isUnanswered = false;
       request.onHeaders?.(response.headers);
+      if (response.status !== 200) headerDelayMillis = parseRetryAfterMillis(response.headers);
       this.canStream = response.body !== undefined;
       if (request.expectedMediaType) requireMediaType(url, response, request.expectedMediaType);
       // The empty chunk says that a node has accepted the request.
@@ -139,6 +161,7 @@ export class NodeGroup {
         cause instanceof NereidError
           ? cause
           : new (isTimedOut ? SilenceError : ConnectionError)(`${url}: ${reason}`, { cause });
+      if (headerDelayMillis > 0) headerDelays.set(error, headerDelayMillis);
       if (isTransient(error) && !request.signal?.aborted) {
         if (isTimedOut && index === this.#index) this.#timeoutCount++;
         this.reportFailure(error, index);
@@ -177,15 +200,14 @@ export class NodeGroup {
     this.#index = leaderIndex >= 0 ? leaderIndex : (failedIndex + 1) % Math.max(urls.length, 1);
   }
 
-  /** Waits before the next attempt: exponentially longer, or as long as the node asked. */
+  /** Waits before the next attempt: exponentially longer, or one to two times what the node asked for. */
   async backOff(attemptIndex: number, error: Error, signal: AbortSignal | undefined): Promise<void> {
     if (this.lastFailure && performance.now() - this.#failingSince >= OUTAGE_MILLIS) {
       if (this.#hasUnreachableNode) this.source.refresh?.(signal);
       await this.options.onOutage?.(signal);
     }
-    const body = error instanceof ApiError ? error.body : undefined;
     const delayMillis = attemptIndex < FAST_RETRY_COUNT ? Math.min(2 ** attemptIndex, 250) : 1000;
-    const requestedMillis = body?.leaderUrl === undefined ? (body?.retryAfterMillis ?? 0) : 0;
+    const requestedMillis = computeRequestedMillis(error, attemptIndex) * (1 + Math.random());
     await sleep(Math.max(delayMillis * (0.5 + Math.random() / 2), requestedMillis), signal, error);
   }
 

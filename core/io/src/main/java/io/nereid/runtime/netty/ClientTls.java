@@ -13,7 +13,10 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -23,11 +26,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The TLS contexts of HTTP clients. */
 final class ClientTls {
+  /** A process rarely uses more than one network. */
+  private static final int MAX_SHARED_CONTEXTS = 8;
+
+  private record Trust(@Nullable String authorityPem, boolean isPublic) {}
+
+  /** A context holds the sessions, which thus outlast the client that established them. */
+  private static final Map<Trust, SslContext> SHARED_CONTEXTS = new HashMap<>();
+
   private ClientTls() {}
 
   /** Trusts only the authority {@code authorityPem}, or the system's authorities if it is null. */
-  static SslContext createHttpClient(@Nullable String authorityPem) {
-    return createHttpClient(authorityPem, SslProvider.OPENSSL);
+  static SslContext getHttpClient(@Nullable String authorityPem) {
+    return getShared(
+        new Trust(authorityPem, false), () -> createHttpClient(authorityPem, SslProvider.OPENSSL));
+  }
+
+  /** Trusts the system's authorities and {@code authorityPem}. */
+  static SslContext getPublicClient(String authorityPem) {
+    return getShared(new Trust(authorityPem, true), () -> createPublicClient(authorityPem));
+  }
+
+  private static synchronized SslContext getShared(Trust trust, Supplier<SslContext> factory) {
+    if (SHARED_CONTEXTS.size() >= MAX_SHARED_CONTEXTS && !SHARED_CONTEXTS.containsKey(trust)) {
+      SHARED_CONTEXTS.clear();
+    }
+    return SHARED_CONTEXTS.computeIfAbsent(trust, unused -> factory.get());
   }
 
   /**
@@ -66,8 +90,7 @@ final class ClientTls {
         : builder;
   }
 
-  /** Trusts the system's authorities and {@code authorityPem}. */
-  static SslContext createPublicClient(String authorityPem) {
+  private static SslContext createPublicClient(String authorityPem) {
     try {
       TrustManagerFactory system = TrustManagerFactory.getInstance("PKIX");
       system.init((KeyStore) null);

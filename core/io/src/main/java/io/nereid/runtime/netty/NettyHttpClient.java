@@ -32,7 +32,7 @@ public final class NettyHttpClient implements HttpClient {
 
   /** Trusts only the authority {@code caCertificatePem}, or the system's if it is null. */
   public NettyHttpClient(NettyEventLoop loop, @Nullable String caCertificatePem) {
-    this(loop, () -> ClientTls.createHttpClient(caCertificatePem), false);
+    this(loop, () -> ClientTls.getHttpClient(caCertificatePem), false);
   }
 
   private NettyHttpClient(
@@ -47,8 +47,8 @@ public final class NettyHttpClient implements HttpClient {
    */
   public static NettyHttpClient ofNetwork(NettyEventLoop loop, ClientConfig network) {
     NettyHttpClient client =
-        new NettyHttpClient(loop, () -> ClientTls.createHttpClient(network.caCertificate()), true);
-    Supplier<SslContext> factory = () -> ClientTls.createPublicClient(network.caCertificate());
+        new NettyHttpClient(loop, () -> ClientTls.getHttpClient(network.caCertificate()), true);
+    Supplier<SslContext> factory = () -> ClientTls.getPublicClient(network.caCertificate());
     client.publicContextFactories =
         network.topology().listPublicHosts().stream()
             .collect(Collectors.toMap(host -> host, unused -> factory));

@@ -23,7 +23,9 @@ import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.Pem;
 import io.nereid.runtime.tls.TlsCredentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -34,11 +36,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +186,44 @@ class NettyHttpTest {
     assertThat(fetch("https://localhost:" + port, HttpRequest.ofGet("/delay/0"), LONG))
         .isInstanceOfSatisfying(
             IOException.class, e -> assertThat(e).hasStackTraceContaining("SSLHandshakeException"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientResumesItsTlsSessionUnlessItIsIsolated(boolean isIsolated) throws Exception {
+    startServer(issue(AUTHORITY, NodeId.LEDGER, "127.0.0.1"), HttpLimits.DEFAULT);
+    String authority = Pem.encode(AUTHORITY.getCertificate());
+    Supplier<NettyHttpClient> factory =
+        isIsolated
+            ? NettyHttpClient.createIsolatedFactory(clientLoop, authority, Runnable::run)
+            : () -> new NettyHttpClient(clientLoop, authority);
+    try (ServerSocket relay = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      long firstBytes = countResponseBytes(factory.get(), relay);
+      long secondBytes = countResponseBytes(factory.get(), relay);
+
+      // A resumed handshake has no certificate.
+      assertThat(firstBytes - secondBytes > 300).isEqualTo(!isIsolated);
+    }
+  }
+
+  /** Returns what the server sends on one connection of {@code device}, through {@code relay}. */
+  private long countResponseBytes(NettyHttpClient device, ServerSocket relay) throws Exception {
+    String url = "https://127.0.0.1:" + relay.getLocalPort();
+    BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+    clientLoop.execute(
+        () -> device.fetch(url, HttpRequest.ofGet("/delay/0"), LONG, results::add, results::add));
+    try (Socket front = relay.accept();
+        Socket back = new Socket("127.0.0.1", port);
+        ExecutorService copies = Executors.newVirtualThreadPerTaskExecutor()) {
+      var _ = copies.submit(() -> front.getInputStream().transferTo(back.getOutputStream()));
+      var byteCount =
+          copies.submit(() -> back.getInputStream().transferTo(front.getOutputStream()));
+      Object result = results.poll(LONG.toSeconds(), TimeUnit.SECONDS);
+      front.shutdownInput();
+      back.shutdownInput();
+      assertThat(result).isInstanceOf(HttpResponse.class);
+      return byteCount.get();
+    }
   }
 
   @Test

@@ -234,7 +234,9 @@ public final class ChainFeed<R> implements AutoCloseable {
   private void reconnectLater() {
     if (!(stream instanceof StreamCall ended && reader.usesGateways() && tryResume(ended))) {
       headSequence = Long.MAX_VALUE;
-      scheduleRead(RECONNECT_BACKOFF.computeDelay(emptyStreamCount, 0, loop.getRandom()));
+      int retryAfterMillis = stream instanceof StreamCall call ? call.getRetryAfterMillis() : 0;
+      scheduleRead(
+          RECONNECT_BACKOFF.computeDelay(emptyStreamCount, retryAfterMillis, loop.getRandom()));
     }
   }
 
@@ -263,8 +265,13 @@ public final class ChainFeed<R> implements AutoCloseable {
       return false;
     }
     ended.reportFailure();
+    long minDelayMillis = ended.getRetryAfterMillis();
     long maxDelayMillis = ended.wasOpened() ? FIRST_RESUME_DELAY_MILLIS : MAX_RESUME_DELAY_MILLIS;
-    scheduleRead(Duration.ofMillis(loop.getRandom().nextLong(maxDelayMillis)));
+    scheduleRead(
+        Duration.ofMillis(
+            minDelayMillis
+                + loop.getRandom()
+                    .nextLong(Math.max(minDelayMillis, maxDelayMillis - minDelayMillis))));
     if (outage.compareTo(MIN_REPORTED_OUTAGE) >= 0) {
       failure =
           new ApiException(

@@ -36,6 +36,12 @@ final class RetryingCall<T> {
   /** Each costs a handshake, so trying every gateway at once would multiply an overload. */
   private static final int MAX_IMMEDIATE_RETRIES = 2;
 
+  /**
+   * Each refusal for overload doubles the wait that the server asks for, up to this. The wait is
+   * one to two times that, so a call in a lasting overload is back within 4 s of its end.
+   */
+  private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
+
   private final EventLoop loop;
   private final HttpClient http;
   private final ServerSelector servers;
@@ -51,6 +57,7 @@ final class RetryingCall<T> {
   private Cancellable deadlineTimer = () -> {};
 
   private int failureCount;
+  private int overloadCount;
 
   private String lastFailure = "no response";
   private @Nullable String lastServerError;
@@ -141,6 +148,15 @@ final class RetryingCall<T> {
         this::sendAttempt);
   }
 
+  private int computeRetryAfterMillis(ApiError error) {
+    int requested = error.retryAfterMillis();
+    if (error.code() != ErrorCode.OVERLOADED) {
+      return requested;
+    }
+    long doubled = (long) requested << Math.min(overloadCount++, Short.SIZE);
+    return Math.max(requested, (int) Math.min(doubled, MAX_OVERLOAD_DELAY_MILLIS));
+  }
+
   private void setTimer(Duration delay, Runnable task) {
     timer.cancel();
     timer = loop.schedule(delay, task);
@@ -155,6 +171,7 @@ final class RetryingCall<T> {
     private Cancellable exchange = () -> {};
     private long lastActivityTime = loop.nanoTime();
     private int status;
+    private int headerDelayMillis;
 
     Attempt(String url) {
       this.url = url;
@@ -166,6 +183,8 @@ final class RetryingCall<T> {
       lastActivityTime = loop.nanoTime();
       if (status / 100 == 2) {
         reader = readerFactory.apply(headers);
+      } else {
+        headerDelayMillis = RetryAfter.parseMillis(headers);
       }
     }
 
@@ -215,7 +234,7 @@ final class RetryingCall<T> {
     private void handleError(ApiError error) {
       servers.setRefused(error.code() == ErrorCode.UNAVAILABLE);
       if (servers.reportError(url, error)) {
-        scheduleRetry(url, describeError(error), error.retryAfterMillis());
+        scheduleRetry(url, describeError(error), computeRetryAfterMillis(error));
         lastServerError = lastFailure;
       } else {
         result.completeExceptionally(new ApiException(error));
@@ -239,7 +258,7 @@ final class RetryingCall<T> {
       exchange.cancel();
       if (!result.isDone()) {
         servers.reportFailure(url);
-        scheduleRetry(url, failure, 0);
+        scheduleRetry(url, failure, headerDelayMillis);
       }
     }
   }

@@ -41,6 +41,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private long lastActivityTime;
   private boolean wasOpened;
   private EndReason endReason = EndReason.OTHER;
+  private int retryAfterMillis;
   private boolean isClosed;
 
   /** {@code onClose} runs once, unless the call is cancelled. */
@@ -61,6 +62,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   public void onHeaders(int status, Map<String, String> headers) {
     wasOpened = status == 200;
     if (!wasOpened) {
+      retryAfterMillis = RetryAfter.parseMillis(headers);
       close(status == 429 || status >= 500 ? EndReason.UNAVAILABLE : EndReason.OTHER);
     }
   }
@@ -100,6 +102,11 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
 
   EndReason getEndReason() {
     return endReason;
+  }
+
+  /** Returns the wait that the server asked for when it refused the stream, or 0. */
+  int getRetryAfterMillis() {
+    return retryAfterMillis;
   }
 
   /** Makes the next request go to another server. */

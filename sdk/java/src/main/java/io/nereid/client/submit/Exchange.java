@@ -4,6 +4,7 @@ import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.FrameReader;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.RetryAfter;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
 import io.nereid.protocol.api.Outcome;
@@ -72,6 +73,7 @@ final class Exchange implements HttpClient.Listener {
   private Cancellable call = () -> {};
   private long lastActivityTime;
   private int status;
+  private int headerDelayMillis;
   private int runningChecks;
   private boolean ended;
   private boolean closed;
@@ -101,6 +103,11 @@ final class Exchange implements HttpClient.Listener {
     return ended ? 0 : loop.nanoTime() - lastActivityTime;
   }
 
+  /** Returns the response's {@code Retry-After}, or 0. */
+  int getHeaderDelayMillis() {
+    return headerDelayMillis;
+  }
+
   /** Closes the connection. Outcomes that have arrived are still delivered. */
   void abort(String reason) {
     call.cancel();
@@ -125,6 +132,7 @@ final class Exchange implements HttpClient.Listener {
   @Override
   public void onHeaders(int status, Map<String, String> headers) {
     this.status = status;
+    headerDelayMillis = RetryAfter.parseMillis(headers);
     if (status != 200 || context.format() == WireFormat.JSON) {
       bufferedBody = new ByteArrayOutputStream();
     }

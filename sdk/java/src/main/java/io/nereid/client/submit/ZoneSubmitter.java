@@ -156,7 +156,7 @@ final class ZoneSubmitter implements Exchange.Owner {
     if (failure != null && exchange.url.equals(leader.getUrl())) {
       lastFailure = exchange.url + ": " + failure;
       leader.reportFailure(exchange.url);
-      pauseSending(0);
+      pauseSending(exchange.url.equals(leader.getUrl()) ? exchange.getHeaderDelayMillis() : 0);
     }
     requestFlush();
   }

@@ -2,14 +2,20 @@ package io.nereid.client.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Simulation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RetryingCallTest {
@@ -35,6 +41,48 @@ class RetryingCallTest {
 
     assertThat(Futures.hasCode(size.exceptionNow(), ErrorCode.UNAVAILABLE)).isTrue();
     assertThat(requestCount).isEqualTo(2);
+  }
+
+  @Test
+  void doublesTheRequestedWaitAfterEachRefusalForOverload() {
+    byte[] refusal = Json.encode(ApiError.ofRetryable(ErrorCode.OVERLOADED, "busy", 250));
+    List<Long> waits = measureWaitMillis(429, "1", refusal);
+
+    for (int index = 0; index < waits.size(); index++) {
+      long minimum = Math.min(250L << index, 2_000);
+      assertThat(waits.get(index)).isBetween(minimum, 2 * minimum);
+    }
+    assertThat(waits.subList(3, waits.size())).hasSizeGreaterThan(5).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void obeysTheRetryAfterHeaderOfAProxy() {
+    List<Long> waits = measureWaitMillis(503, "3", "<html>".getBytes(StandardCharsets.UTF_8));
+
+    assertThat(waits).isNotEmpty().allMatch(wait -> wait >= 3_000 && wait <= 6_000);
+  }
+
+  /** Returns the intervals between the requests of a call that gets one response for 30 s. */
+  private List<Long> measureWaitMillis(int status, String retryAfter, byte[] body) {
+    List<Long> times = new ArrayList<>();
+    HttpClient http =
+        (_, _, _, listener) -> {
+          times.add(loop.nanoTime());
+          loop.execute(
+              () -> {
+                listener.onHeaders(status, Map.of("retry-after", retryAfter));
+                listener.onData(body);
+                listener.onEnd();
+              });
+          return () -> {};
+        };
+    CompletableFuture<Integer> result =
+        ServerGroup.ofUrl(loop, http, "http://server.invalid")
+            .fetch(HttpRequest.ofGet("/"), bytes -> bytes.length, Duration.ofSeconds(30));
+    simulation.runUntil(result::isDone, Duration.ofSeconds(31));
+    return IntStream.range(1, times.size())
+        .mapToObj(index -> (times.get(index) - times.get(index - 1)) / 1_000_000)
+        .toList();
   }
 
   /** The server sends one byte a second, and stalls unless it reaches {@link #CHUNK_COUNT}. */
