@@ -64,7 +64,7 @@ class ResignationTest extends ZoneFixture {
   @ValueSource(booleans = {false, true})
   void oneOfTwoLeadersWithoutARouteHandsOverAndStaysAway(boolean isOneWay) {
     Host otherLeader = waitForLeader(1);
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(8));
     long term = readTerm();
     network.partitionOneWay(List.of(otherLeader), List.of(leader));
     if (!isOneWay) {
@@ -84,7 +84,7 @@ class ResignationTest extends ZoneFixture {
 
   @Test
   void leaderThatAloneLosesAnotherGroupHandsOver() {
-    simulation.runFor(Duration.ofSeconds(3));
+    simulation.runFor(Duration.ofSeconds(8));
     network.partition(List.of(leader), cluster.listReplicas(1));
     simulation.runFor(Duration.ofSeconds(7));
     assertThat(waitForLeader(0)).isNotSameAs(leader);
@@ -106,6 +106,20 @@ class ResignationTest extends ZoneFixture {
     network.partition(
         List.of(leader), otherGroup.stream().filter(it -> it != otherLeader).toList());
     simulation.runFor(Duration.ofSeconds(20));
+    assertThat(readTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderThatReconnectsThreeSecondsAfterItsFollowersStays() {
+    long term = readTerm();
+    List<Host> otherGroup = cluster.listReplicas(1);
+    network.partition(replicas, otherGroup);
+    simulation.runFor(Duration.ofSeconds(12));
+    network.heal();
+    network.partition(List.of(leader), otherGroup);
+    simulation.runFor(Duration.ofSeconds(3));
+    network.heal();
+    simulation.runFor(Duration.ofSeconds(10));
     assertThat(readTerm()).isEqualTo(term);
   }
 

@@ -6,6 +6,9 @@ import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -23,6 +26,11 @@ public final class ReadinessProbe {
   /** In an outage that all replicas share, the followers' ratings must fall first. */
   private static final Duration LEADER_ROUTE_TIMEOUT = RouteMonitor.ROUTE_TIMEOUT.multipliedBy(2);
 
+  /**
+   * A follower reports its lowest recent score, since after a heal the leader may reconnect later.
+   */
+  private static final int ROUTE_SAMPLE_COUNT = 4;
+
   private static final int ROUTE_SCORE_BITS = 20;
 
   private final GroupContext group;
@@ -31,6 +39,7 @@ public final class ReadinessProbe {
   private final Supplier<GroupReplica> currentReplica;
   private final List<ZoneProbe> probes;
   private final long ledgerTimeoutNanos;
+  private final Deque<Integer> followerRouteScores = new ArrayDeque<>();
   private long lastHeadNanos;
 
   private ReadinessProbe(GroupContext group, Supplier<GroupReplica> currentReplica) {
@@ -70,7 +79,12 @@ public final class ReadinessProbe {
 
   private int computeReadiness(GroupReplica replica) {
     int zoneCount = countReadyZones(replica);
-    return zoneCount == 0 ? 0 : zoneCount << ROUTE_SCORE_BITS | scoreRoutes(isLeader(replica));
+    followerRouteScores.add(scoreRoutes(false));
+    if (followerRouteScores.size() > ROUTE_SAMPLE_COUNT) {
+      followerRouteScores.remove();
+    }
+    int routeScore = isLeader(replica) ? scoreRoutes(true) : Collections.min(followerRouteScores);
+    return zoneCount == 0 ? 0 : zoneCount << ROUTE_SCORE_BITS | routeScore;
   }
 
   private int scoreRoutes(boolean isLeader) {
