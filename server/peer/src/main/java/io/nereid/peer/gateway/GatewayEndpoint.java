@@ -34,9 +34,6 @@ public final class GatewayEndpoint {
   /** A gateway has given up by then, so a handler can drop the work. */
   private static final long CALL_LIFETIME_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** A gateway that has been silent for longer is down, or cut off from this node. */
-  private static final long MAX_SILENCE_NANOS = 3 * GatewayTopics.HEARTBEAT_PERIOD.toNanos();
-
   /** The largest page is well below this. */
   private static final int MAX_UNSPLIT_BYTES = Network.MAX_MESSAGE_BYTES / 2;
 
@@ -99,10 +96,10 @@ public final class GatewayEndpoint {
     return network.getQueuedBytes(gateway) + outbox.getQueuedBytes(gateway);
   }
 
-  /** Returns how many gateways this replica has lately heard, whether it leads or not. */
-  public int countHeardGateways() {
+  /** Returns how many gateways this replica has heard within {@code timeout}, as a follower too. */
+  public int countHeardGateways(Duration timeout) {
     long now = loop.nanoTime();
-    return (int) requestTimes.values().stream().filter(it -> now - it <= MAX_SILENCE_NANOS).count();
+    return (int) requestTimes.values().stream().filter(it -> now - it <= timeout.toNanos()).count();
   }
 
   private void receive(NodeId gateway, GatewayTopics.Requests requests) {

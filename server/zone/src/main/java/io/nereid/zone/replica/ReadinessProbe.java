@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /**
  * Rates, every second, how well this replica could lead. A leader hands over to a follower with a
  * higher rating. First counts the number of zones whose key it holds, and two of whose watchtowers
- * it reaches besides the ledger. Its routes to other leaders break a tie.
+ * it reaches besides the ledger. Its routes to gateways and other leaders break a tie.
  */
 public final class ReadinessProbe {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -87,9 +87,13 @@ public final class ReadinessProbe {
     return zoneCount == 0 ? 0 : zoneCount << ROUTE_SCORE_BITS | routeScore;
   }
 
+  /** A payment needs a route to its gateway and one to its other group, so the counts multiply. */
   private int scoreRoutes(boolean isLeader) {
     Duration timeout = isLeader ? LEADER_ROUTE_TIMEOUT : RouteMonitor.ROUTE_TIMEOUT;
-    return routes.countReachableLeaders(timeout, isLeader);
+    int gatewayCount =
+        group.zones().getFirst().gateways().getEndpoint().countHeardGateways(timeout);
+    int score = (1 + gatewayCount) * (1 + routes.countReachableLeaders(timeout, isLeader));
+    return Math.min(score, (1 << ROUTE_SCORE_BITS) - 1);
   }
 
   private int countReadyZones(GroupReplica replica) {
