@@ -52,6 +52,7 @@ final class QueryDispatcher {
   private final Map<Long, Call<?>> calls = new HashMap<>();
 
   private final RetryBudget retryBudget;
+  private final DownloadDelay downloadDelay = new DownloadDelay();
 
   /** When each watchtower last refused an attempt or missed its timeout. */
   private final Map<NodeId, Long> failureNanos = new HashMap<>();
@@ -106,9 +107,12 @@ final class QueryDispatcher {
     if (watchtowers.size() > 1) {
       attemptMillis = Math.min(attemptMillis, MAX_FAILOVER_DELAY.toMillis());
     }
+    Duration delay = query instanceof QueryTopics.Blocks ? downloadDelay.getDelay() : Duration.ZERO;
+    attemptMillis = Math.max(attemptMillis, delay.toMillis());
     // A read that starts in the first half of its attempt usually ends before the next attempt.
     Request request = new Request(nextRequestId++, zone, query, priority, (int) attemptMillis / 2);
-    Call<T> call = new Call<>(watchtowers, request, decoder, needsTwoSenders, timeout, callback);
+    Call<T> call =
+        new Call<>(watchtowers, request, decoder, needsTwoSenders, timeout.plus(delay), callback);
     calls.put(request.requestId(), call);
     call.startRound();
   }
@@ -122,6 +126,10 @@ final class QueryDispatcher {
 
   private void receiveResponse(NodeId sender, Response response) {
     responseNanos.put(sender, loop.nanoTime());
+    Bytes body = response.body();
+    if (body != null) {
+      downloadDelay.recordAnswer(response.requestId(), sender, body.size(), loop.nanoTime());
+    }
 
     Call<?> call = calls.get(response.requestId());
     if (call != null && call.watchtowers.contains(sender)) {
@@ -215,6 +223,9 @@ final class QueryDispatcher {
       attemptEndNanos = loop.nanoTime() + timeoutNanos;
       awaited.remove(watchtower);
       awaited.add(watchtower);
+      if (request.query() instanceof QueryTopics.Blocks) {
+        downloadDelay.recordAttempt(request.requestId(), watchtower, loop.nanoTime());
+      }
       network.sendBytes(watchtower, QueryTopics.REQUESTS.id(), payload);
       setTimer(
           isHedged ? HEDGE_DELAY.toNanos() : timeoutNanos,
