@@ -17,7 +17,6 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
-import io.nereid.runtime.InlineLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Router;
@@ -55,7 +54,7 @@ final class GatewayApi {
     this.networkId = networkId;
     this.routes = new Routes(router, front, backends, readGuard);
     this.history = new HistoryRoutes(front, backends);
-    this.streams = new ChainStream.Context(new InlineLoop(front.getLoop()), KEEP_ALIVE_INTERVAL);
+    this.streams = new ChainStream.Context(front.getLoop(), KEEP_ALIVE_INTERVAL);
   }
 
   Router createRouter() {

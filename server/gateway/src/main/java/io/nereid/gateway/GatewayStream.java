@@ -10,7 +10,7 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Decoder;
-import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -97,10 +97,12 @@ final class GatewayStream implements ChainStream.Source {
 
   /** A pushed credit is still in its binary form. */
   @Override
-  public byte[] encodeRecord(Object record) {
-    return record instanceof Bytes credit
-        ? JsonTranscoder.transcode(CreditRecord.class, new Decoder(credit.array()))
-        : Json.encode(record);
+  public void writeRecord(Encoder out, Object record) {
+    if (record instanceof Bytes credit) {
+      JsonTranscoder.transcode(CreditRecord.class, new Decoder(credit.array()), out);
+    } else {
+      ChainStream.Source.super.writeRecord(out, record);
+    }
   }
 
   @Override

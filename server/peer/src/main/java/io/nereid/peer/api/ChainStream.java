@@ -12,10 +12,12 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
+import java.lang.classfile.Label;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,11 @@ public final class ChainStream {
   public static final ApiError TOO_MANY_STREAMS =
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many streams are open", 1_000);
 
-  private static final int MAX_PAGE_LIMIT = 500;
+  /** Of the pages that one stream reads at a time, together. */
+  private static final int MAX_FETCHED_RECORDS = 4 * PageFetch.MAX_PAGE_LIMIT;
+
+  /** About 0.3 ms of work. For fewer, a worker would only add two wake-ups. */
+  private static final int MAX_INLINE_RECORDS = 64;
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 2_000;
 
@@ -45,9 +51,9 @@ public final class ChainStream {
 
     void unsubscribe();
 
-    /** Returns the JSON of a record that this source pushed or read. It runs on any thread. */
-    default byte[] encodeRecord(Object record) {
-      return Json.encode(record);
+    /** Appends the JSON of a record that this source pushed or read. It runs on any thread. */
+    default void writeRecord(Encoder out, Object record) {
+ out.writeRaw(Json.encode(record));
     }
   }
 
@@ -80,6 +86,7 @@ public final class ChainStream {
   private long nextSequence;
   private long headSequence;
   private long retryMillis = MIN_RETRY_MILLIS;
+ private int fetchLimit = PageFetch.MAX_PAGE_LIMIT;
   private boolean isStarted;
   private boolean isBusy;
   private boolean isClosed;
@@ -134,7 +141,10 @@ public final class ChainStream {
     if (record != null && sequence >= nextSequence) {
       pushedRecords.add(sequence, record);
     }
-    sendRecords();
+    if (!isBusy && nextSequence <= headSequence) {
+      isBusy = true;
+      context.loop.execute(this::resume); // The records of one block share a write.
+    }
   }
 
   /** Ends the stream, or answers with {@code error} if it has not started. */
@@ -186,7 +196,7 @@ public final class ChainStream {
       return;
     }
     long endSequence = pushedRecords.getFirstSequence(headSequence + 1);
-    int limit = (int) Math.min(MAX_PAGE_LIMIT, endSequence - nextSequence);
+    int limit = (int) Math.min(fetchLimit, endSequence - nextSequence);
     budget.acquire(limit, () -> fetchPage(limit));
   }
 
@@ -196,9 +206,7 @@ public final class ChainStream {
       releaseBudget.run();
       return;
     }
-    source.readPage(
-        nextSequence,
-        limit,
+    PageFetch.readRecords(source, nextSequence, limit,
         new Reply<>() {
           private boolean isFinalityUnknown;
 
@@ -209,6 +217,8 @@ public final class ChainStream {
 
           @Override
           public void succeed(List<?> records) {
+            // The pages after a short one were read in vain.
+            fetchLimit = records.size() == limit ? MAX_FETCHED_RECORDS : PageFetch.MAX_PAGE_LIMIT;
             if (records.isEmpty()) {
               retryLater();
             } else {
@@ -218,7 +228,8 @@ public final class ChainStream {
 
           @Override
           public void fail(ApiError error) {
-            if (error.outcomeKnown()) {
+ fetchLimit = PageFetch.MAX_PAGE_LIMIT;
+ if (error.outcomeKnown()) {
               close(error);
             }
             retryLater();
@@ -246,16 +257,26 @@ public final class ChainStream {
   private void writeRecords(List<?> records, Runnable onEncoded) {
     nextSequence += records.size();
     retryMillis = MIN_RETRY_MILLIS;
-    context.loop.compute(
-        () ->
-            Encoder.collectBytes(
-                out ->
-                    records.forEach(
-                        record -> out.writeRaw(source.encodeRecord(record)).writeByte('\n'))),
+    Consumer<byte[]> write =
         lines -> {
           onEncoded.run();
           exchange.write(lines);
           exchange.runWhenWritable(this::resume);
+        };
+    if (records.size() <= MAX_INLINE_RECORDS) {
+      write.accept(encodeLines(records));
+    } else {
+      context.loop.compute(() -> encodeLines(records), write);
+    }
+  }
+
+  private byte[] encodeLines(List<?> records) {
+    return Encoder.collectBytes(
+        out -> {
+          for (Object record : records) {
+            source.writeRecord(out, record);
+            out.writeByte('\n');
+          }
         });
   }
 

@@ -51,9 +51,13 @@ public final class JsonTranscoder {
 
   /** Returns the JSON of the {@code type} that fills the rest of {@code in}. */
   public static byte[] transcode(Class<?> type, Decoder in) {
-    byte[] json = Encoder.collectBytes(out -> STEPS.get(type).copy(in, out));
+    return Encoder.collectBytes(out -> transcode(type, in, out));
+  }
+
+  /** Like {@link #transcode(Class, Decoder)}, and appends to {@code out}. */
+  public static void transcode(Class<?> type, Decoder in, Encoder out) {
+    STEPS.get(type).copy(in, out);
     in.requireEnd();
-    return json;
   }
 
   private static Step deriveStep(Class<?> type) {
