@@ -53,6 +53,10 @@ public final class JvmOptions {
           "-XX:+PerfDisableSharedMem",
           "-Dio.netty.leakDetection.level=disabled");
 
+  /** A gateway's calls are many and short, and this saves it 5 to 9% (journal/gateway-edge.md). */
+  private static final List<String> DEFAULT_INLINING =
+      List.of("-XX:FreqInlineSize=325", "-XX:MaxInlineLevel=15", "-XX:InlineSmallCode=2500");
+
   private JvmOptions() {}
 
   /** Reads a file of {@code deploy/jvm}, which the launcher script uses too. */
@@ -82,7 +86,8 @@ public final class JvmOptions {
       // (journal/acceptor.md).
       case WATCHTOWER -> listPauselessHeapOptions(768 + 24 * zoneCount);
       // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
-      case GATEWAY -> listPauselessHeapOptions(1_024);
+      case GATEWAY ->
+          Stream.concat(listPauselessHeapOptions(1_024).stream(), DEFAULT_INLINING.stream()).toList();
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(
