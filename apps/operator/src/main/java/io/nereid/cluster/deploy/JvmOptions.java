@@ -87,7 +87,8 @@ public final class JvmOptions {
       case WATCHTOWER -> listPauselessHeapOptions(768 + 24 * zoneCount);
       // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
       case GATEWAY ->
-          Stream.concat(listPauselessHeapOptions(1_024).stream(), DEFAULT_INLINING.stream()).toList();
+          Stream.concat(listPauselessHeapOptions(1_024).stream(), DEFAULT_INLINING.stream())
+              .toList();
       // Small except during a mass exit, and not on the payment path.
       case LEDGER ->
           List.of(

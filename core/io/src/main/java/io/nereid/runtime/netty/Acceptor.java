@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Passes a listener's connections to their event loops. Owned by the listener's loop. */
@@ -31,15 +32,52 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   record Target(NettyEventLoop loop, Consumer<Channel> onAccept, BooleanSupplier isBacklogged) {}
 
   private final Supplier<Target> selector;
+  private final @Nullable AcceptShedder shedder;
+  private BooleanSupplier isBacklogged = () -> false;
+  private int batchSize;
 
-  Acceptor(Supplier<Target> selector) {
+  /** Without a {@code shedder}, no connection is refused. */
+  Acceptor(Supplier<Target> selector, @Nullable AcceptShedder shedder) {
     this.selector = selector;
+    this.shedder = shedder;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    Target target = selector.get();
     Channel accepted = (Channel) message;
+    batchSize++;
+    if (shedder != null && shedder.isShedding() && isBacklogged.getAsBoolean()) {
+      shedder.recordReset();
+      TcpOptions.resetOnClose(accepted);
+      accepted.unsafe().closeForcibly();
+      return;
+    }
+    admit(accepted);
+    if (shedder != null) {
+      shedder.recordAdmission();
+    }
+    if (isBacklogged.getAsBoolean() && (shedder == null || !shedder.isShedding())) {
+      int[] pauseCount = {0};
+      pauseAccepting(
+          context,
+          BACKLOG_PAUSE,
+          () -> ++pauseCount[0] < MAX_BACKLOG_PAUSES && isBacklogged.getAsBoolean());
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (shedder != null && !context.channel().config().isAutoRead()) {
+      shedder.recordPause();
+    } else if (shedder != null && batchSize < AcceptLimit.MAX_ACCEPTS_PER_ITERATION) {
+      shedder.recordEmptyBacklog();
+    }
+    batchSize = 0;
+  }
+
+  private void admit(Channel accepted) {
+    Target target = selector.get();
+    isBacklogged = target.isBacklogged;
     accepted.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     accepted
         .pipeline()
@@ -51,14 +89,6 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
               }
             });
     target.loop.getExecutor().register(accepted);
-    // New clients then wait in the kernel at no cost. A refusal would bring them back at once.
-    if (target.isBacklogged.getAsBoolean()) {
-      int[] pauseCount = {0};
-      pauseAccepting(
-          context,
-          BACKLOG_PAUSE,
-          () -> ++pauseCount[0] < MAX_BACKLOG_PAUSES && target.isBacklogged.getAsBoolean());
-    }
   }
 
   /** Pauses after a failed accept, such as one without a free descriptor, instead of spinning. */

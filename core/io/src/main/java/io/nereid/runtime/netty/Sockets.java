@@ -23,7 +23,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Opens TCP sockets on an event loop. Callbacks never run inside the call that registers them. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -34,15 +33,12 @@ final class Sockets {
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
     Acceptor.Target target = new Acceptor.Target(loop, onAccept, () -> false);
-    return listen(loop, address, NetUtil.SOMAXCONN, () -> target);
+    return listen(loop, address, NetUtil.SOMAXCONN, new Acceptor(() -> target, null));
   }
 
-  /** Accepts on {@code loop}, and passes each connection to the target from {@code selector}. */
+  /** Accepts on {@code loop}, and passes each connection to {@code acceptor}. */
   static Channel listen(
-      NettyEventLoop loop,
-      InetSocketAddress address,
-      int backlog,
-      Supplier<Acceptor.Target> selector) {
+      NettyEventLoop loop, InetSocketAddress address, int backlog, Acceptor acceptor) {
     ChannelFuture binding =
         new Bootstrap()
             .group(loop.getExecutor())
@@ -54,7 +50,7 @@ final class Sockets {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, backlog)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptLimit())
-            .handler(new Acceptor(selector))
+            .handler(acceptor)
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {

@@ -89,7 +89,8 @@ class SocketsTest {
               },
               () -> isBacklogged);
       SocketAddress address =
-          Sockets.listen(loop, LoopFixture.ANY_PORT, CLIENT_COUNT, () -> target).localAddress();
+          Sockets.listen(loop, LoopFixture.ANY_PORT, CLIENT_COUNT, new Acceptor(() -> target, null))
+              .localAddress();
 
       // The loop accepts nothing while it runs this task.
       loop.runAndWait(

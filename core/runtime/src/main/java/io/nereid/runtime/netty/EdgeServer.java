@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway's two listeners, on any number of loops. As the loops fill, it first paces the stream
  * listener, then reports that it is busy, and last paces new visits. Connections that are not
- * admitted wait in the kernel, before their handshake. The first loop accepts for all.
+ * admitted wait in the kernel or are reset, before their handshake. The first loop accepts for all.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class EdgeServer {
@@ -48,6 +48,7 @@ public final class EdgeServer {
   private final List<Loop> loops;
   private final NettyEventLoop firstLoop;
   private final LoopBalancer balancer;
+  private final AcceptShedder shedder;
   private final Listener api;
   private final Listener streams;
   private long windowStartTime;
@@ -57,6 +58,7 @@ public final class EdgeServer {
       List<Loop> loops, @Nullable ServerTls tls, Predicate<InetAddress> proxySources) {
     this.loops = loops;
     this.firstLoop = loops.getFirst().loop;
+    this.shedder = new AcceptShedder(firstLoop::nanoTime);
     this.balancer =
         new LoopBalancer(loops.stream().<LongSupplier>map(it -> it.loop::getBusyNanos).toList());
     int maxConnections = Math.min(MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
@@ -90,12 +92,12 @@ public final class EdgeServer {
 
   /** Returns the bound address. Must be called from outside the loops. */
   public InetSocketAddress listenForVisits(InetSocketAddress address) {
-    return api.listen(address, API_BACKLOG);
+    return api.listen(address, API_BACKLOG, shedder);
   }
 
   /** Like {@link #listenForVisits}. */
   public InetSocketAddress listenForStreams(InetSocketAddress address) {
-    return streams.listen(address, STREAM_BACKLOG);
+    return streams.listen(address, STREAM_BACKLOG, null);
   }
 
   /** Returns true while work that can wait should be refused. Thread-safe. */
@@ -111,6 +113,10 @@ public final class EdgeServer {
   /** Must be called on the first loop. */
   public void registerMetrics(Metrics metrics) {
     NettyHttpServer.registerMetrics(metrics, listServers());
+    metrics.registerCounter(
+        "nereid_gateway_shed_connections_total",
+        "New connections reset before their handshake, because this gateway was saturated.",
+        shedder::countResets);
     metrics.registerGauge(
         "nereid_gateway_saturation_percent",
         "The share of the loops' time in which they do not wait for events.",
@@ -139,10 +145,14 @@ public final class EdgeServer {
       this.pacer = pacer;
     }
 
-    InetSocketAddress listen(InetSocketAddress address, int backlog) {
+    InetSocketAddress listen(
+        InetSocketAddress address, int backlog, @Nullable AcceptShedder excess) {
       Channel bound =
           Sockets.listen(
-              firstLoop, servers.getFirst().checkAddress(address), backlog, this::selectTarget);
+              firstLoop,
+              servers.getFirst().checkAddress(address),
+              backlog,
+              new Acceptor(this::selectTarget, excess));
       socket = bound;
       return (InetSocketAddress) bound.localAddress();
     }

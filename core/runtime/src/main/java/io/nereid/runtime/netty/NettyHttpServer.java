@@ -130,7 +130,9 @@ public final class NettyHttpServer {
   public InetSocketAddress listen(InetSocketAddress address) {
     Acceptor.Target target = new Acceptor.Target(loop, this::accept, handshakes::isBacklogged);
     return (InetSocketAddress)
-        Sockets.listen(loop, checkAddress(address), NetUtil.SOMAXCONN, () -> target).localAddress();
+        Sockets.listen(
+                loop, checkAddress(address), NetUtil.SOMAXCONN, new Acceptor(() -> target, null))
+            .localAddress();
   }
 
   /** Lets the connections from {@code sources} start with a PROXY protocol header. */

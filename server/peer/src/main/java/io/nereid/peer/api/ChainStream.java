@@ -34,6 +34,7 @@ public final class ChainStream {
 
   /** About 0.3 ms of work. For fewer, a worker would only add two wake-ups. */
   private static final int MAX_INLINE_RECORDS = 64;
+
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 2_000;
 
@@ -53,7 +54,7 @@ public final class ChainStream {
 
     /** Appends the JSON of a record that this source pushed or read. It runs on any thread. */
     default void writeRecord(Encoder out, Object record) {
- out.writeRaw(Json.encode(record));
+      out.writeRaw(Json.encode(record));
     }
   }
 
@@ -86,7 +87,7 @@ public final class ChainStream {
   private long nextSequence;
   private long headSequence;
   private long retryMillis = MIN_RETRY_MILLIS;
- private int fetchLimit = PageFetch.MAX_PAGE_LIMIT;
+  private int fetchLimit = PageFetch.MAX_PAGE_LIMIT;
   private boolean isStarted;
   private boolean isBusy;
   private boolean isClosed;
@@ -206,7 +207,10 @@ public final class ChainStream {
       releaseBudget.run();
       return;
     }
-    PageFetch.readRecords(source, nextSequence, limit,
+    PageFetch.readRecords(
+        source,
+        nextSequence,
+        limit,
         new Reply<>() {
           private boolean isFinalityUnknown;
 
@@ -228,8 +232,8 @@ public final class ChainStream {
 
           @Override
           public void fail(ApiError error) {
- fetchLimit = PageFetch.MAX_PAGE_LIMIT;
- if (error.outcomeKnown()) {
+            fetchLimit = PageFetch.MAX_PAGE_LIMIT;
+            if (error.outcomeKnown()) {
               close(error);
             }
             retryLater();

@@ -30,7 +30,9 @@ final class PageFetch {
     PageFetch fetch = new PageFetch(Math.ceilDiv(limit, MAX_PAGE_LIMIT), reply);
     for (int offset = 0; offset < limit; offset += MAX_PAGE_LIMIT) {
       source.readPage(
-          from + offset, Math.min(MAX_PAGE_LIMIT, limit - offset), fetch.createReply(offset / MAX_PAGE_LIMIT));
+          from + offset,
+          Math.min(MAX_PAGE_LIMIT, limit - offset),
+          fetch.createReply(offset / MAX_PAGE_LIMIT));
     }
   }
 

@@ -13,12 +13,12 @@ import java.util.TreeMap;
  */
 final class PushedRecords {
   /** Covers a stall of over a second at the busiest merchant, since pages cost far more. */
- private static final int MAX_RECORDS = 8_192;
+  private static final int MAX_RECORDS = 8_192;
 
   /** Bounds one write. */
- private static final int MAX_TAKEN_RECORDS = 1_024;
+  private static final int MAX_TAKEN_RECORDS = 1_024;
 
- /** Bounds what all streams of an event loop hold or encode. The longest holder loses first. */
+  /** Bounds what all streams of an event loop hold or encode. The longest holder loses first. */
   static final class Pool {
     static final int MAX_TOTAL_RECORDS = 32_768;
 
@@ -48,8 +48,8 @@ final class PushedRecords {
 
   /** Removes the consecutive records from {@code sequence}. They count until {@link #release}. */
   List<Object> takeFrom(long sequence) {
- List<Object> taken = new ArrayList<>();
- while (taken.size() < MAX_TAKEN_RECORDS && records.containsKey(sequence + taken.size())) {
+    List<Object> taken = new ArrayList<>();
+    while (taken.size() < MAX_TAKEN_RECORDS && records.containsKey(sequence + taken.size())) {
       taken.add(records.get(sequence + taken.size()));
     }
     removeBelow(sequence + taken.size());

@@ -29,7 +29,8 @@ class PageFetchTest implements ChainStream.Source {
   /** A count of -1 is a failure. */
   @ParameterizedTest
   @CsvSource({"500, 500, 200, 1200", "500, 20, 200, 520", "500, -1, 200, 500", "-1, 500, 200, -1"})
-  void joinsThePagesUpToTheFirstGap(int firstCount, int secondCount, int thirdCount, int expectedCount) {
+  void joinsThePagesUpToTheFirstGap(
+      int firstCount, int secondCount, int thirdCount, int expectedCount) {
     PageFetch.readRecords(
         this,
         7,
@@ -52,7 +53,8 @@ class PageFetchTest implements ChainStream.Source {
     requests.get(1).answer(secondCount);
 
     assertThat(results)
-        .containsExactly(expectedCount < 0 ? ERROR : LongStream.range(7, 7 + expectedCount).boxed().toList());
+        .containsExactly(
+            expectedCount < 0 ? ERROR : LongStream.range(7, 7 + expectedCount).boxed().toList());
   }
 
   @Override
