@@ -91,11 +91,21 @@ final class StandingTracker {
 
   /** Returns the id of the process that holds the slot of {@code watchtower}, or 0 if unknown. */
   long getSlotIncarnation(NodeId watchtower) {
+    return context.incarnations().getIncarnation(watchtower, getSlotGeneration(watchtower));
+  }
+
+  private int getSlotGeneration(NodeId watchtower) {
     int slot = context.topology().getWatchtowers(chain.getZone()).indexOf(watchtower);
-    return context
-        .incarnations()
-        .getIncarnation(
-            watchtower, fence == null ? 0 : fence.disputes().slots().get(slot).generation());
+    return fence == null ? 0 : fence.disputes().slots().get(slot).generation();
+  }
+
+  /** A process whose key was replaced may lack blocks that its successor has acknowledged. */
+  private boolean isExcludedFromCut() {
+    return fence != null
+        && fence.isRetired()
+        && !isSealed()
+        && getSlotGeneration(context.network().getLocalNode())
+            > context.incarnations().getLocalKeyGeneration();
   }
 
   /** Takes a report that {@code peer} sent after it recognized this process. */
@@ -124,7 +134,7 @@ final class StandingTracker {
   ZoneState.Recovery createRecoveryState() {
     boolean isRecovering = isRecovering();
     return new ZoneState.Recovery(
-        isRecovering,
+        isRecovering || isExcludedFromCut(),
         isAwaitingBackfill(),
         isOutdated(),
         isWitness(0),

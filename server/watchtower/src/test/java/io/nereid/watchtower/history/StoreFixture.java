@@ -131,7 +131,9 @@ final class StoreFixture {
   /** For the next start of a watchtower. */
   UnaryOperator<Disk> diskWrapper = disk -> disk;
 
+  private final SigningKey ledgerKey;
   private final SigningKey operatorKey;
+  private final Topology topology;
   private final Map<NodeId, WatchtowerClient> clients = new HashMap<>();
   private final Map<NodeId, WatchtowerStore> stores = new HashMap<>();
   private final LedgerClient operatorClient;
@@ -144,14 +146,13 @@ final class StoreFixture {
     this.options = options;
     simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
-    SigningKey ledgerKey = SigningKey.generate(random);
+    ledgerKey = SigningKey.generate(random);
     operatorKey = SigningKey.generate(random);
     zoneKeys = List.of(SigningKey.generate(random), SigningKey.generate(random));
     genesis = createGenesis(ledgerKey, operatorKey, zoneKeys);
-    Topology topology = Topologies.create(zoneKeys.size(), 3);
+    topology = Topologies.create(zoneKeys.size(), 3);
     for (Topology.Node node : topology.nodes()) {
-      Host host =
-          simulation.addNode(node, environment -> startNode(environment, topology, ledgerKey));
+      Host host = simulation.addNode(node, this::startNode);
       if (node.name().role() == NodeId.Role.WATCHTOWER) {
         watchtowers.add(host);
       }
@@ -179,7 +180,7 @@ final class StoreFixture {
         List.of());
   }
 
-  private void startNode(Environment environment, Topology topology, SigningKey ledgerKey) {
+  private void startNode(Environment environment) {
     NodeId node = environment.network().getLocalNode();
     switch (node.role()) {
       case LEDGER -> LedgerNode.start(environment, genesis, topology, ledgerKey);
@@ -210,6 +211,23 @@ final class StoreFixture {
         stores.put(node, opened);
       }
     }
+  }
+
+  /**
+   * Starts a second process of {@code watchtower} on an empty host, which takes over its address.
+   */
+  Host startReplacement(int watchtower, int keyGeneration) {
+    NodeId node = NodeId.ofWatchtower(watchtower);
+    keyGenerations.put(node, keyGeneration);
+    Host host = simulation.addSpareHost(node, this::startNode);
+    moveAddress(host);
+    host.start();
+    return host;
+  }
+
+  /** Delivers the messages for the node of {@code host} to that host. */
+  void moveAddress(Host host) {
+    simulation.addZoneNode(topology.getNode(host.getNodeId()), host);
   }
 
   /** Starts a leader of zone 0, and waits until every watchtower has its first 5 blocks. */
