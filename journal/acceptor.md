@@ -1,0 +1,57 @@
+# A watchtower's acceptor, apart from its history
+
+## Problem
+
+Every payment waits for the watchtowers twice. At 15,000 a second a release took 16 ms instead of 3 ([where the time goes](where-the-time-goes.md)). G1 stopped each watchtower for 32 to 36 ms
+twice a second. One event loop and one TCP connection carried blocks, pages, snapshot uploads, audits and indexing.
+
+All figures below are from 8 shared cores of a 32-core virtual machine whose load average was 30 to 160. CPU times and counts carry over; latencies do not.
+
+## The collector
+
+One run with 48 zones and 6,000 payments a second, in which each of the three watchtowers had another collector and all did the same work. The load average was 130.
+
+| Collector | Pauses in 90 s | Median; longest, ms | CPU, ms a second | Of that, the collector | Resident, GB |
+| --- | --- | --- | --- | --- | --- |
+| G1 | 15 | 52; 134 | 278 | 6 | 1.6 |
+| **ZGC** | 26 | 0.04; 0.09 | 306 | 20 | 1.7 |
+| Generational Shenandoah | 42 | 0.11; 5.6 | 336 | 51 | 2.2 |
+
+A run with 600 wallet visits a second gave 72; 227 for G1, 0.04; 0.13 for ZGC and 0.10; 5.4 for Shenandoah. Neither run had an allocation stall. The times exclude reaching the safepoint, which
+took 0.02 ms in the median and once 85 ms with ZGC, on cores with far more runnable threads than they could run.
+
+ZGC costs a tenth more CPU. It also gets no huge pages on most kernels, and cannot use the class archive, so a start is slower. With pauses that short, one heap is enough, and a second process was not built.
+The hash windows, the memory table and the duties' tables were primitive arrays already, and [pages](../docs/reads.md) no longer fill the block cache.
+
+## Two loops
+
+| Decision | Reason | Rejected |
+| --- | --- | --- |
+| History keeps the node's loop, and the acceptor gets a new one | HTTP, metrics, health checks and the ledger client stay as they were | |
+| One ordered feed carries released blocks, notes, checkpoints and snapshots of the zones | History always sees a state that the acceptor once had, so a late answer is like a delayed message, which the protocol tolerates | Shared state under a lock: a preempted reader would stop the acceptor |
+| A query for the chain's end goes to the acceptor, and returns through the feed | It is the one answer that must not be old | |
+| History's notes are appended by the acceptor | An index checkpoint must cover exactly the log below its position | A second log: a new format, and a second sync |
+| The ledger's heads come through history | Verifying a head of 48 zones is not the acceptor's work. Its lease runs from the request, so a delay only shortens it | A second ledger client |
+| The second connection uses the same port, and starts with one byte that no TLS record has | Topologies and firewalls do not change | A second port |
+| The acceptor still decodes each entry | The Merkle leaves and the books need them | |
+
+The simulation runs both parts on one loop, and delays the feed by up to 1 s as a fault. 300 seeds had 182 such delays and no failure.
+
+**Priority.** History's threads have a nice value of 4, so the acceptor gets 2.4 times the share of each. A probe of wake-up delays beside six spinning processes on four cores could not tell
+equal priority (p99 4.0 and 6.1 ms), nice 4 (3.0, 6.0), nice 10 (2.9, 3.3), `SCHED_IDLE` (3.8, 4.6) and a 200 µs slice (4.8, 5.4) apart, at a load average of 155. So the gain is not measured.
+
+## CPU for each payment
+
+`StoreBenchmark` with 48 zones, 4,800 blocks and 15,000 payments a second, without sockets or reads. Microseconds for one watchtower and payment, in two alternating runs each.
+
+| Build | Acceptor's loop | Verification | Syncs | History's loop | Index files | Release p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two loops | 15.4, 15.4 | 9.4, 10.6 | 9.4, 9.3 | 17.5, 17.9 | 2.8, 3.0 | 2.2; 8.8 and 2.7; 66 |
+| With the two changes below | 15.5, 16.6 | 8.7, 9.1 | 9.0, 10.3 | 15.9, 16.8 | 2.4, 2.7 | 2.2; 7.6 and 2.1; 5.8 |
+| The same, verifying up to 128 KiB on the loop | 22.6, 23.4 | 0.0, 0.3 | 9.3, 8.8 | 16.2, 16.7 | 2.7, 2.9 | 2.0; 5.1 and 2.3; 75 |
+
+- **Tables of the zones' keys** change only verification. Sixteen signatures take 6.6 µs each instead of 9.9 at the 5th percentile, but 14.2 against 14.4 in the median of a busy machine.
+  The guess was 45% less; the tables probably leave the cache between batches.
+- **Tags and overlapping loads in the memory table** change only history's loop.
+- **Verifying on the loop** saves 2 µs, and would make one thread the limit at about 40,000 a second. It was not kept.
+- **Syncing large files in smaller steps** was a wrong guess: index files and totals do that already.
