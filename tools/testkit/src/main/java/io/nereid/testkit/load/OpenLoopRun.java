@@ -18,6 +18,10 @@ final class OpenLoopRun {
   /** After a stall, outcomes are processed between parts of the backlog. */
   private static final int MAX_EVENTS_PER_TICK = 4_096;
 
+  /** The part of the warm-up over which the rate of ramped payments rises. */
+  private static final double RAMP_SHARE = 2.0 / 3;
+
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(100);
 
   private final LoadContext context;
@@ -103,7 +107,21 @@ final class OpenLoopRun {
   }
 
   private @Nullable Payment pollPayment() {
-    return payments.hasNext() ? payments.next() : null;
+    while (payments.hasNext()) {
+      Payment payment = payments.next();
+      if (isWithinRamp(payment) || !driver.isRamped(payment)) {
+        return payment;
+      }
+    }
+    return null;
+  }
+
+  /** At the full rate, code that is not compiled yet would leave a backlog after the warm-up. */
+  private boolean isWithinRamp(Payment payment) {
+    double warmUpNanos = (double) workload.getWarmUp().toNanos();
+    // The multiples of the golden ratio spread evenly over the unit interval.
+    double threshold = payment.index() * GOLDEN_RATIO % 1;
+    return payment.offsetNanos() + warmUpNanos >= warmUpNanos * RAMP_SHARE * threshold;
   }
 
   private void finishIfDrained() {

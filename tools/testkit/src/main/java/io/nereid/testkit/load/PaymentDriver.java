@@ -96,6 +96,10 @@ final class PaymentDriver {
     return path.getAdvanceNanos();
   }
 
+  boolean isRamped(Payment payment) {
+    return path.isRamped(payment);
+  }
+
   /** Precedes {@link #offer} or {@link #decline} by {@link #getLeadNanos}. */
   void prepare(Payment payment) {
     path.prepare(payment, startTime + payment.offsetNanos());

@@ -23,6 +23,11 @@ interface SubmissionPath {
     return 0;
   }
 
+  /** Returns whether the warm-up may leave {@code payment} out, so that its rate rises slowly. */
+  default boolean isRamped(Payment payment) {
+    return false;
+  }
+
   /** {@code sendTime} is the loop's {@code nanoTime} at the payment's scheduled send. */
   default void prepare(Payment payment, long sendTime) {}
 

@@ -93,6 +93,17 @@ final class VisitTracer implements HttpClient {
         });
   }
 
+  @Override
+  public boolean isConnected(String baseUrl) {
+    return http.isConnected(baseUrl);
+  }
+
+  @Override
+  public void abortConnecting(String baseUrl) {
+    observer.onRequestFailure("slow_gateway");
+    http.abortConnecting(baseUrl);
+  }
+
   private static String describeRequest(HttpRequest request) {
     String path = request.path();
     if (path.startsWith("/v1/channels/")) {

@@ -98,6 +98,11 @@ public final class WalletVisits implements AutoCloseable {
     }
 
     @Override
+    public boolean isRamped(Payment payment) {
+      return true;
+    }
+
+    @Override
     public void prepare(Payment payment, long sendTime) {
       if (openCount >= MAX_OPEN_VISITS) {
         return;

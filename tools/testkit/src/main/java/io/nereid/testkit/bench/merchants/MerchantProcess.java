@@ -14,6 +14,7 @@ import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.netty.NettyEventLoop;
@@ -45,6 +46,9 @@ public final class MerchantProcess {
   /** Spreads the handshakes, as the merchants of a running network would have. */
   private static final int MAX_CONNECTING_PER_LOOP = 32;
 
+  /** For the first loop, whose one merchant must catch up much faster than it is paid. */
+  private static final int WORKER_COUNT = 4;
+
   private static final Duration POLL_TIMEOUT = Duration.ofHours(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration FLUSH_PERIOD = Duration.ofMillis(100);
@@ -73,17 +77,19 @@ public final class MerchantProcess {
 
   private final ClientConfig config;
   private final DataOutputStream output;
-  private final SharedLoop loop;
+  private final EventLoop loop;
   private final Supplier<NettyHttpClient> clientFactory;
   private final Deque<Merchant> unconnected = new ArrayDeque<>();
 
-  private MerchantProcess(ClientConfig config, DataOutputStream output, NettyEventLoop loop) {
+  private MerchantProcess(
+      ClientConfig config, DataOutputStream output, NettyEventLoop loop, boolean isShared) {
     this.config = config;
     this.output = output;
-    this.loop = new SharedLoop(loop);
+    SharedLoop shared = new SharedLoop(loop);
+    this.loop = isShared ? shared : loop;
     this.clientFactory =
         NettyHttpClient.createIsolatedFactory(
-            loop, config.caCertificate(), this.loop::executeInBackground);
+            loop, config.caCertificate(), shared::executeInBackground);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -92,8 +98,9 @@ public final class MerchantProcess {
     DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
     for (int index = 0; index < assignment.merchantsByLoop.size(); index++) {
-      NettyEventLoop loop = NettyEventLoop.start("merchants-" + index, 1, MerchantProcess::halt);
-      MerchantProcess listener = new MerchantProcess(assignment.config, output, loop);
+      NettyEventLoop loop =
+          NettyEventLoop.start("merchants-" + index, WORKER_COUNT, MerchantProcess::halt);
+      MerchantProcess listener = new MerchantProcess(assignment.config, output, loop, index > 0);
       listener.unconnected.addAll(assignment.merchantsByLoop.get(index));
       loop.execute(listener::start);
     }
