@@ -27,6 +27,14 @@ public interface HttpClient {
   /** Sends {@code request} to {@code baseUrl}; {@code timeout} covers the whole exchange. */
   Cancellable send(String baseUrl, HttpRequest request, Duration timeout, Listener listener);
 
+  /** Returns false if a request to {@code baseUrl} must wait for the first connection to it. */
+  default boolean isConnected(String baseUrl) {
+    return true;
+  }
+
+  /** Closes the connections to {@code baseUrl} that are being opened, unless a request waits. */
+  default void abortConnecting(String baseUrl) {}
+
   /** Like {@link #send}, and buffers the whole response. Exactly one of the callbacks runs. */
   default Cancellable fetch(
       String baseUrl,

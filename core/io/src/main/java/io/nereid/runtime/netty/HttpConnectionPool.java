@@ -56,6 +56,7 @@ final class HttpConnectionPool {
   private final Set<HttpClientConnection> connections = new HashSet<>();
   private @Nullable Cancellable idleTimer;
   private boolean isClosed;
+  private boolean isAborted;
   private int connectionCount;
   private int connectingCount;
 
@@ -86,7 +87,20 @@ final class HttpConnectionPool {
     return isResetOnClose;
   }
 
+  boolean isConnected() {
+    return connectionCount > connectingCount;
+  }
+
+  /** A server that has yet to accept such a connection then saves its handshake. */
+  void abortConnecting() {
+    if (waitingCalls.isEmpty() && !isConnected()) {
+      isAborted = true;
+      List.copyOf(connections).forEach(HttpClientConnection::close);
+    }
+  }
+
   void submit(HttpCall call) {
+    isAborted = false;
     if (!idleConnections.isEmpty()) {
       idleConnections.removeLast().connection.send(call);
     } else if (waitingCalls.size() < MAX_WAITING_CALLS) {
@@ -158,7 +172,9 @@ final class HttpConnectionPool {
   }
 
   private void onConnect(Channel channel) {
-    if (isClosed) {
+    if (isClosed || isAborted) {
+      connectingCount--;
+      connectionCount--;
       channel.close();
       return;
     }

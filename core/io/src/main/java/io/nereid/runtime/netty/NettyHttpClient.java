@@ -94,6 +94,20 @@ public final class NettyHttpClient implements HttpClient {
     return call;
   }
 
+  @Override
+  public boolean isConnected(String baseUrl) {
+    HttpConnectionPool pool = pools.get(baseUrl);
+    return pool != null && pool.isConnected();
+  }
+
+  @Override
+  public void abortConnecting(String baseUrl) {
+    HttpConnectionPool pool = pools.get(baseUrl);
+    if (pool != null) {
+      pool.abortConnecting();
+    }
+  }
+
   private HttpConnectionPool createPool(String baseUrl) {
     URI base = URI.create(baseUrl);
     boolean usesTls = "https".equals(base.getScheme());

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
@@ -223,6 +224,26 @@ class NettyHttpTest {
       back.shutdownInput();
       assertThat(result).isInstanceOf(HttpResponse.class);
       return byteCount.get();
+    }
+  }
+
+  @Test
+  void clientAbortsAHandshakeThatNoRequestAwaits() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String url = "https://127.0.0.1:" + silent.getLocalPort();
+      Cancellable call =
+          clientLoop.call(() -> client.fetch(url, HttpRequest.ofGet("/"), LONG, _ -> {}, _ -> {}));
+      Socket socket = silent.accept();
+      socket.setSoTimeout(5_000);
+      assertThat(socket.getInputStream().read()).isPositive();
+      assertThat(clientLoop.call(() -> client.isConnected(url))).isFalse();
+      clientLoop.runAndWait(
+          () -> {
+            call.cancel();
+            client.abortConnecting(url);
+          });
+
+      assertThat(readUntilClosed(socket)).isNotEmpty();
     }
   }
 

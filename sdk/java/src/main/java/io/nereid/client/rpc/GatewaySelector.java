@@ -55,6 +55,14 @@ final class GatewaySelector extends ServerSelector {
   @Override
   public void reportSlow(String url) {}
 
+  /** Only if the next server is another gateway. */
+  @Override
+  boolean hedgesConnections() {
+    int index = getUrls().indexOf(getUrl());
+    return index + 1 < topology.getGateways().size()
+        || (index > 0 && getUrls().size() == topology.getGateways().size());
+  }
+
   @Override
   void setRefused(boolean isRefused) {
     this.isRefused = isRefused;

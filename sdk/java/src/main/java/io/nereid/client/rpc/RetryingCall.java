@@ -42,6 +42,16 @@ final class RetryingCall<T> {
    */
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
+  /**
+   * A gateway that is slow to give a new connection its first answer is likely short of CPU, and
+   * would be as slow with the payment. After this time the call also asks the next gateway, and the
+   * client stays with the first that answers (journal/slow-gateways.md).
+   */
+  private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(150);
+
+  /** After the first hedge, if neither connection has opened. */
+  private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(850);
+
   private final EventLoop loop;
   private final HttpClient http;
   private final ServerSelector servers;
@@ -56,6 +66,8 @@ final class RetryingCall<T> {
   private Cancellable timer = () -> {};
   private Cancellable deadlineTimer = () -> {};
 
+  private Cancellable hedgeTimer = () -> {};
+  private boolean isHedged;
   private int failureCount;
   private int overloadCount;
 
@@ -78,14 +90,38 @@ final class RetryingCall<T> {
   @SuppressWarnings("FutureReturnValueIgnored") // Cancellation cannot fail.
   CompletableFuture<T> start(Duration timeout) {
     deadlineTimer = loop.schedule(timeout, () -> failWithTimeout(timeout));
+    if (!http.isConnected(servers.getUrl()) && servers.hedgesConnections()) {
+      hedgeTimer = loop.schedule(FIRST_HEDGE_DELAY, this::hedgeConnection);
+    }
     sendAttempt();
     result.whenComplete(
         (unused, ignored) -> {
           deadlineTimer.cancel();
           timer.cancel();
+          hedgeTimer.cancel();
           attemptsByUrl.values().forEach(attempt -> attempt.exchange.cancel());
+          if (isHedged) {
+            attemptsByUrl.keySet().forEach(http::abortConnecting);
+          }
         });
     return result;
+  }
+
+  private void hedgeConnection() {
+    Attempt selected = attemptsByUrl.get(servers.getUrl());
+    if (selected == null
+        || selected.status != 0
+        || lastServerError != null
+        || !servers.hedgesConnections()
+        || (isHedged && attemptsByUrl.keySet().stream().anyMatch(http::isConnected))) {
+      return;
+    }
+    if (!isHedged) {
+      isHedged = true;
+      hedgeTimer = loop.schedule(SECOND_HEDGE_DELAY, this::hedgeConnection);
+    }
+    servers.skipServer(selected.url);
+    sendAttempt();
   }
 
   private void failWithTimeout(Duration timeout) {

@@ -75,7 +75,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     source.reportUnreachable();
   }
 
-  private void skipServer(String url) {
+  final void skipServer(String url) {
     if (url.equals(getUrl())) {
       index = (index + 1) % urls.size();
     }
@@ -108,6 +108,11 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   /** Returns false if an unanswered call more likely waits for a gateway than for its zone. */
   boolean isSilenceSignificant() {
     return true;
+  }
+
+  /** Returns whether a request should leave a server whose first connection is slow. */
+  boolean hedgesConnections() {
+    return false;
   }
 
   /** Reports that a call's timeout ended its unanswered request to {@code url}. */

@@ -1,0 +1,107 @@
+package io.nereid.client.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class HedgingTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(1));
+  private final EventLoop loop = cluster.getClientHost().getLoop();
+  private final Deque<Duration> responseTimes = new ArrayDeque<>();
+  private final List<String> requestedUrls = new ArrayList<>();
+  private final Set<String> connectedUrls = new HashSet<>();
+  private final List<String> abortedUrls = new ArrayList<>();
+  private final ServerGroup gateways = createGateways();
+
+  @Test
+  void staysWithTheGatewayThatAnswersFirst() {
+    Duration elapsed = fetch(10_000, 20);
+    fetch(20);
+
+    assertThat(elapsed).isLessThan(Duration.ofMillis(200));
+    assertThat(requestedUrls.get(2)).isEqualTo(requestedUrls.get(1));
+    assertThat(abortedUrls).containsExactly(requestedUrls.get(0));
+  }
+
+  @Test
+  void triesAtMostThreeGatewaysIfAllAreSlow() {
+    fetch(3_000, 3_000, 3_000);
+    fetch(20);
+
+    assertThat(requestedUrls).hasSize(4).endsWith(requestedUrls.get(0));
+    assertThat(abortedUrls).isEqualTo(requestedUrls.subList(1, 3));
+  }
+
+  @Test
+  void waitsForASlowAnswerOnAnOpenConnection() {
+    fetch(20);
+    fetch(3_000);
+
+    assertThat(requestedUrls).containsExactly(requestedUrls.get(0), requestedUrls.get(0));
+  }
+
+  /** Makes one call, whose requests take {@code responseMillis}, and returns its duration. */
+  private Duration fetch(long... responseMillis) {
+    LongStream.of(responseMillis).mapToObj(Duration::ofMillis).forEach(responseTimes::add);
+    long startTime = loop.nanoTime();
+    cluster.await(gateways.fetch(HttpRequest.ofGet("/"), body -> body.length, TIMEOUT));
+    return Duration.ofNanos(loop.nanoTime() - startTime);
+  }
+
+  private ServerGroup createGateways() {
+    HttpClient http =
+        new HttpClient() {
+          @Override
+          public Cancellable send(
+              String url, HttpRequest request, Duration timeout, Listener listener) {
+            requestedUrls.add(url);
+            return loop.schedule(
+                responseTimes.remove(),
+                () -> {
+                  connectedUrls.add(url);
+                  listener.onHeaders(200, Map.of());
+                  listener.onEnd();
+                });
+          }
+
+          @Override
+          public boolean isConnected(String url) {
+            return connectedUrls.contains(url);
+          }
+
+          @Override
+          public void abortConnecting(String url) {
+            abortedUrls.add(url);
+          }
+        };
+    List<Topology.Endpoint> endpoints =
+        IntStream.range(0, 5)
+            .mapToObj(index -> "https://gateway-" + index + ".invalid")
+            .map(url -> new Topology.Endpoint(url, url))
+            .toList();
+    Topology direct = cluster.getTopology();
+    Topology topology = new Topology(direct.nodes(), direct.zoneWatchtowers(), endpoints);
+    return new NetworkClient(loop, http, cluster.getGenesis(), topology).getZone(0).getServers();
+  }
+}
