@@ -163,6 +163,32 @@ paths:
             application/json: { schema: { $ref: 'schemas.json#/StatePage' } }
             application/vnd.nereid.page: {}
         default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/search:
+    get:
+      operationId: searchStates
+      tags: [zone]
+      description: >-
+        Search the state chain for one payment, by recipient and the canonical form of reference, or for the refunds of
+        one. The zone signs the query, the matches and the chain's head, so that a gateway cannot omit a match.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/reference'
+        - $ref: '#/components/parameters/recipient'
+        - $ref: '#/components/parameters/refunds_of'
+        - name: nonce
+          in: query
+          required: true
+          description: "32 random bytes in hexadecimal, which the signature covers"
+          schema: { type: string }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/SignedSearch' } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/channels/{address}/credits:
     get:
       operationId: listCredits

@@ -10,14 +10,17 @@ import {
 } from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
 import { referenceText } from '../protocol/channel-types.js';
+import { type SearchQuery, SignedSearch } from '../protocol/signed-search.js';
+import { generateRandomHex } from '../protocol/signing.js';
 import { canonicalizeReference } from '../wallet/references.js';
 import type { ChannelEndpoint } from './channel-endpoint.js';
 import { verifyWhenConfirmed } from './confirmation.js';
 import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js';
 import { type CallOptions, ignoreTimeout, linkSignals, sleep, waitUnlessAborted } from './deadline.js';
-import type { ChainEntry, ChainFormat } from './entries.js';
+import { type ChainEntry, type ChainFormat, DEBIT_CHAIN } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
 import { readLineBatches } from './lines.js';
+import type { NodeRequest } from './node-group.js';
 import { StreamResumption } from './stream-resumption.js';
 
 export const MAX_PAGE_SIZE = 1000;
@@ -30,7 +33,7 @@ const POLL_INTERVAL_MILLIS = 1000;
 /** How long a silent ledger delays a page. */
 const PAGE_LOOKUP_TIMEOUT_MILLIS = 5000;
 
-/** A node is trusted to omit no entry that matches a filter. */
+/** The zone signs the answer to `refundsOf` and to a canonical match. For another filter, a node is trusted to omit no entry. */
 export interface ListOptions extends CallOptions {
   /** The first sequence. Default: 1. */
   readonly from?: bigint;
@@ -120,18 +123,33 @@ export class Chain<E extends ChainEntry> {
 
   async getPage(options: PageOptions = {}): Promise<Page<E>> {
     const { from = 1n, limit = 100 } = options;
-    const path = `${this.format.path}?${formatQuery(from, limit, options)}`;
+    const parameters = formatQuery(from, limit, options);
+    const searchQuery = this.#createSearchQuery(from, limit, options);
     const { verified, headSequence } = await this.endpoint.runCall(options, async (signal) => {
       let isMarked = true;
-      const { records, headSequence } = await this.endpoint.readPage(
-        this.format.decodePage,
-        path,
-        signal,
-        (headers) => {
-          isMarked = !headers || headers.get('nereid-finality') === 'unknown';
-        },
-      );
+      const onHeaders: NodeRequest['onHeaders'] = (headers) => {
+        isMarked = !headers || headers.get('nereid-finality') === 'unknown';
+      };
+      const search =
+        searchQuery &&
+        (await this.endpoint.read(
+          SignedSearch,
+          `/search?${parameters}&nonce=${searchQuery.nonce}`,
+          signal,
+          onHeaders,
+        ));
+      const { records, headSequence } =
+        search ??
+        (await this.endpoint.readPage(
+          this.format.decodePage,
+          `${this.format.path}?${parameters}`,
+          signal,
+          onHeaders,
+        ));
       const unmarked = await verifyWhenConfirmed(() => this.#verifyRecords(records), signal);
+      // A payment proves itself, but its absence and a list of refunds need the zone's signature.
+      if (search && !(searchQuery.recipient && unmarked.some((entry) => matchesFilters(entry, options))))
+        await this.endpoint.network.answerVerifier.verifySearch(searchQuery, search);
       return { verified: unmarked.map((entry) => applyFinalityMark(entry, () => isMarked)), headSequence };
     });
     const entries = await this.#storeEntries(verified);
@@ -149,6 +167,19 @@ export class Chain<E extends ChainEntry> {
       headSequence,
       next: hasMore ? cursor.sequence : undefined,
     };
+  }
+
+  /** Returns the query if the zone signs its answer, which no watchtower does. */
+  #createSearchQuery(
+    from: bigint,
+    limit: number,
+    { reference, recipient, match, refundsOf }: ListOptions,
+  ): SearchQuery | undefined {
+    const { address: channel, access } = this.endpoint;
+    if (this.format.path !== DEBIT_CHAIN.path || access.useWatchtowers || access.staleWatchtower)
+      return undefined;
+    if (refundsOf === undefined && !(recipient !== undefined && match === 'canonical')) return undefined;
+    return { channel, from, limit, reference, recipient, refundsOf, nonce: generateRandomHex(32) };
   }
 
   /** Iterates up to the chain's head. The timeout applies to each page. */

@@ -56,10 +56,15 @@ export class ChannelEndpoint {
     }
   }
 
-  read<T>(codec: Codec<T>, subpath: string, signal: AbortSignal | undefined): Promise<T> {
+  read<T>(
+    codec: Codec<T>,
+    subpath: string,
+    signal: AbortSignal | undefined,
+    onHeaders?: NodeRequest['onHeaders'],
+  ): Promise<T> {
     return this.#sendAuthorized(this.nodes, signal, (authorization) => {
       const headers = { authorization, accept: BINARY_MEDIA_TYPE };
-      return this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal });
+      return this.nodes.fetchBinary(codec, { path: this.#getPath(subpath), headers, signal, onHeaders });
     });
   }
 

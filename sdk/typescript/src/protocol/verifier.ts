@@ -40,6 +40,7 @@ import {
 } from './hashes.js';
 import type { AuditProof, Genesis, LedgerHead } from './ledger-types.js';
 import { encodeMessage, hashBytes, Tag } from './messages.js';
+import { type SearchQuery, SearchTerms, type SignedSearch } from './signed-search.js';
 import { type FetchLedgerHead, type RefreshOptions, ZoneKeys } from './zone-keys.js';
 
 /** Verifies evidence against a genesis. Each method rejects with a `VerificationError`. */
@@ -103,6 +104,27 @@ export class Verifier {
   async verifyRefusal(transfer: Transfer, { reason, inclusion }: Refusal): Promise<void> {
     const leaf = hashRefusalLeaf(computeTransferId(transfer), reason);
     await this.#verifyInclusion(parseAddress(transfer.sender).zone, leaf, inclusion);
+  }
+
+  /** Proves that nobody has removed a match from the answer to `query`. The caller verifies the records. */
+  async verifySearch(query: SearchQuery, { records, headSequence, proof }: SignedSearch): Promise<void> {
+    const { zone } = parseAddress(query.channel);
+    const matches = records.map(({ state }) => computeTransferId(state.debit.transfer.terms));
+    const message = encodeMessage(Tag.SEARCH, SearchTerms, {
+      networkId: this.networkId,
+      query,
+      matches,
+      headSequence,
+    });
+    requireEvidence(
+      proof !== undefined &&
+        (await verifySignature(
+          await this.#zoneKeys.findCurrentKey(zone, proof.generation),
+          message,
+          proof.signature,
+        )),
+      `zone ${zone} has not signed this answer to the search of ${query.channel}`,
+    );
   }
 
   /** Verifies an element of a state chain. Returns its transfer's id. */

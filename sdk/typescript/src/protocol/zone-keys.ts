@@ -1,5 +1,5 @@
 import type { Hex } from '../encoding/primitives.js';
-import { requireEqual, requireEvidence, UnconfirmedEvidenceError } from '../errors.js';
+import { requireEqual, requireEvidence, TimeoutError, UnconfirmedEvidenceError } from '../errors.js';
 import type { BlockHeader } from './channel-types.js';
 import { verifySignature } from './ed25519.js';
 import { computeNetworkId } from './hashes.js';
@@ -100,6 +100,17 @@ export class ZoneKeys {
       if (!this.options.refreshesInBackground) await refresh;
     }
     return this.#getKnownKey(header);
+  }
+
+  /** Returns the key of `generation`, or throws unless that is the zone's newest. */
+  async findCurrentKey(zone: number, generation: number): Promise<Hex> {
+    await this.#refreshUntil(() => this.#keysByZone[zone]?.[generation] !== undefined);
+    const [current, successor] = this.#keysByZone[zone]?.slice(generation) ?? [];
+    requireEvidence(current !== undefined, `zone ${zone} has no known key of generation ${generation}`);
+    // A leader that has not heard of its successor yet is no forger, so the caller asks again.
+    if (successor)
+      throw new TimeoutError(`zone ${zone} has answered with its replaced key of generation ${generation}`);
+    return current.key;
   }
 
   #getKnownKey({ zone, generation, height }: BlockHeader): Hex {

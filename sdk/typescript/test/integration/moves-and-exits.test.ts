@@ -13,10 +13,12 @@ import {
   ReferenceConflictError,
   SigningKey,
   TimeoutError,
+  VerificationError,
   type Wallet,
 } from '../../src/index.js';
 import { loadClient, loadKey } from '../../src/node/index.js';
 import { IndexedOutcome } from '../../src/protocol/api-types.js';
+import { SignedSearch } from '../../src/protocol/signed-search.js';
 import { Revocation, signRevocation } from '../../src/protocol/signing.js';
 import { expectFailure } from '../support/expected-failure.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
@@ -392,14 +394,33 @@ test('a restore stores the exit', async () => {
   );
 });
 
-test('a search that omits a payment does not make it pay again', () =>
-  expectFailure('journal/bug-search-omits-payment.md', async () => {
-    const { key, payer, shop, rent } = await createPayer();
-    for (const reference of ['rent', 'later']) await payer.pay({ ...rent, reference });
-    const omitMatches: Fetch = (url, init) => fetch(url.replace('reference=rent', 'reference=other'), init);
-    await (await openWallet(cluster, { key, fetch: omitMatches })).pay(rent);
-    assert.equal(await shop.getBalance(), 140n);
-  }));
+test('a search that omits a payment does not make it pay again', async () => {
+  const { key, payer, shop, rent } = await createPayer();
+  for (const reference of ['rent', 'later']) await payer.pay({ ...rent, reference });
+  const unsignedAnswer = encodeVersioned(SignedSearch, { records: [], headSequence: 2n });
+  let earlierAnswer: ArrayBuffer | undefined;
+  const liars: Fetch[] = [
+    (url, init) => fetch(url.replace('reference=rent', 'reference=other'), init),
+    (url, init) => fetch(url.replace('/search?from=1', '/search?from=2'), init),
+    (url, init) =>
+      url.includes('/search') ? Promise.resolve(new Response(unsignedAnswer)) : fetch(url, init),
+  ];
+  for (const liar of liars)
+    await assert.rejects((await openWallet(cluster, { key, fetch: liar })).pay(rent), VerificationError);
+  assert.equal(await shop.getBalance(), 140n);
+
+  const replaying = await openWallet(cluster, {
+    key,
+    fetch: async (url, init) =>
+      url.includes('/search')
+        ? new Response((earlierAnswer ??= await (await fetch(url, init)).arrayBuffer()).slice(0))
+        : fetch(url, init),
+  });
+  const tea = { ...rent, reference: 'tea' };
+  await replaying.getPayment(tea);
+  assertStatus(await payer.pay(tea), 'final');
+  await assert.rejects(replaying.getPayment(tea), VerificationError);
+});
 
 test('a withdrawal is listed until the ledger has paid it', async () => {
   const { key, store, payer, rent } = await createPayer();
@@ -485,7 +506,10 @@ function dropCountersignatures(body: Buffer): Uint8Array<ArrayBuffer> {
 
 const faultyFetch: Fetch = async (url, init) => {
   if (frozenHead && url.includes('/v1/ledger/head')) return Response.json(LedgerHead.toJson(frozenHead));
-  if ((frozenHead && url.includes('/v1/withdrawals/')) || (dropsCountersignatures && url.includes('/states')))
+  if (
+    (frozenHead && url.includes('/v1/withdrawals/')) ||
+    (dropsCountersignatures && /\/(states|search)/.test(url))
+  )
     return new Response('', { status: 502 });
   const response = await fetch(url, init);
   if (!dropsCountersignatures || !response.ok || !/\/(transfers\/batch|evidence)/.test(url)) return response;

@@ -1,5 +1,6 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.api.SignedSearch;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.BatchFormat;
@@ -77,6 +78,8 @@ class FormatListingTest {
             ChannelView.class,
             ChannelEvidence.class,
             StatePage.class,
+            SignedSearch.class,
+            SignedSearch.Terms.class,
             CreditPage.class,
             TitleProof.class,
             ReadAuthorization.class,

@@ -1,5 +1,6 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.api.SignedSearch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -98,6 +99,7 @@ class JsonSchemaTest {
             ChannelView.class,
             ChannelEvidence.class,
             StatePage.class,
+            SignedSearch.class,
             CreditPage.class,
             TitleList.class,
             TitleProof.class,

@@ -1,5 +1,6 @@
 package io.nereid.client;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.rpc.NetworkClient;
@@ -35,6 +36,7 @@ public final class TestWallet implements Connection {
   private final SigningKey key;
   private final Host host;
   private final List<HttpRequest> requests = new ArrayList<>();
+  private UnaryOperator<HttpRequest> rewriter = UnaryOperator.identity();
   private NetworkClient network;
   private AsyncWallet wallet;
   private long receivedBytes;
@@ -64,7 +66,8 @@ public final class TestWallet implements Connection {
               network =
                   new NetworkClient(
                       started.getLoop(),
-                      started.getHttpClient(),
+                      (url, request, timeout, listener) ->
+                          started.getHttpClient().send(url, rewriter.apply(request), timeout, listener),
                       cluster.getGenesis(),
                       cluster.getTopology());
               wallet =
@@ -103,6 +106,12 @@ public final class TestWallet implements Connection {
 
   public TestWallet restoreInZone(int otherZone) {
     return new TestWallet(cluster, otherZone, key);
+  }
+
+  /** Changes each later request on its way, as a compromised gateway could. */
+  public TestWallet rewriteRequests(UnaryOperator<HttpRequest> newRewriter) {
+    rewriter = newRewriter;
+    return this;
   }
 
   /** Returns the size of all the response bodies that the wallet has received. */

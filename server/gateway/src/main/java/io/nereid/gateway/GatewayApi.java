@@ -70,6 +70,7 @@ final class GatewayApi {
     routes.add(ZoneOperations.SUBMIT, (_, submission, reply) -> submit(submission, reply));
     routes.forwardRead(ZoneOperations.READ_CHANNEL, read -> read);
     routes.forwardRead(ZoneOperations.READ_OUTCOME, ZoneOperations.OutcomeRead::read);
+    new SearchRoute(front, backends).addTo(routes);
     routes.forwardRead(ZoneOperations.READ_TITLE_PROOF, read -> read);
     routes.forwardRead(ZoneOperations.READ_TITLE_LIST, read -> read);
     routes.forward(

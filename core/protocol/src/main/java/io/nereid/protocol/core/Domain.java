@@ -62,6 +62,7 @@ public enum Domain {
   DELEGATION(0x31, 1),
   INVOICE(0x32, 1),
   REVOCATION(0x33, 1),
+  SEARCH(0x34, 1),
 
   TOPOLOGY(0x70, 1),
   SUPPORT_LOOKUP(0x71, 1);

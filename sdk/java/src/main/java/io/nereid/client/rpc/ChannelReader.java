@@ -1,5 +1,7 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.BatchFormat;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
@@ -159,31 +161,28 @@ public final class ChannelReader {
 
   /**
    * Returns the first payment from {@code fromSequence} whose reference, as signed or in its
-   * canonical form, is {@code reference}.
+   * canonical form, is {@code reference}. A zone signs that it has none, and a watchtower does not.
    */
   public CompletableFuture<Page<StateRecord>> findPayment(
       Address recipient, String reference, long fromSequence, Duration timeout) {
-    return findMatches(
-        Chain.STATES,
+    return searchStates(
+        new SignedSearch.Query(channel, fromSequence, 1, reference, recipient, null, createNonce()),
         Map.of("recipient", recipient.toString(), "reference", reference, "match", "canonical"),
         record ->
             record.terms().recipient().equals(recipient)
                 && References.canonicalize(record.terms().reference())
                     .equals(References.canonicalize(reference)),
-        fromSequence,
-        1,
         timeout);
   }
 
   /** Returns the first refunds of {@code paymentId} from {@code fromSequence}. */
   public CompletableFuture<Page<StateRecord>> findRefunds(
       Hash paymentId, long fromSequence, Duration timeout) {
-    return findMatches(
-        Chain.STATES,
+    return searchStates(
+        new SignedSearch.Query(
+            channel, fromSequence, MAX_PAGE_SIZE, null, null, paymentId, createNonce()),
         Map.of("refunds_of", paymentId.toString()),
         record -> record.terms().reference().startsWith(RefundReference.PREFIX + paymentId),
-        fromSequence,
-        MAX_PAGE_SIZE,
         timeout);
   }
 
@@ -284,6 +283,42 @@ public final class ChannelReader {
         onClose);
   }
 
+  private Hash createNonce() {
+    return Hash.generate(servers.loop().getRandom());
+  }
+
+  /** Only a reader on the channel's zone has {@link #seals}, and only a zone signs a search. */
+  private CompletableFuture<Page<StateRecord>> searchStates(
+      SignedSearch.Query query,
+      Map<String, String> filter,
+      Predicate<StateRecord> isMatch,
+      Duration timeout) {
+    if (seals == null) {
+      return findMatches(Chain.STATES, filter, isMatch, query.from(), query.limit(), timeout);
+    }
+    Deadline deadline = createDeadline(timeout);
+    Map<String, String> parameters = new TreeMap<>(filter);
+    parameters.remove("match");
+    parameters.put("from", Long.toString(query.from()));
+    parameters.put("limit", Integer.toString(query.limit()));
+    parameters.put("nonce", query.nonce().toString());
+    return sendAuthorized(
+            () ->
+                new RetryingCall<>(
+                        servers,
+                        createRequest(getPath("/search"), parameters, BatchFormat.CONTENT_TYPE),
+                        headers -> BodyReader.buffer(body -> SearchAnswer.decode(headers, body)))
+                    .start(deadline.getRemaining()),
+            deadline,
+            MAX_CLOCK_CORRECTIONS)
+        .thenCompose(answer -> answer.verify(query, verifier, deadline))
+        .thenCompose(
+            page ->
+                verifyRecords(Chain.STATES, page.records(), deadline)
+                    .thenApply(
+                        unused -> requireMatches(Chain.STATES, page, filter, isMatch, query.from())));
+  }
+
   private <R> CompletableFuture<Page<R>> findMatches(
       Chain<R> chain,
       Map<String, String> filter,
@@ -292,20 +327,26 @@ public final class ChannelReader {
       int limit,
       Duration timeout) {
     return fetchPage(chain, fromSequence, limit, filter, createDeadline(timeout))
-        .thenApply(
-            page -> {
-              long minimum = fromSequence;
-              for (R record : page.records()) {
-                long sequence = chain.getLink(record).sequence();
-                if (sequence < minimum || !isMatch.test(record)) {
-                  throw new VerificationException(
-                      "element %d is not a match for %s from sequence %d"
-                          .formatted(sequence, new TreeMap<>(filter), minimum));
-                }
-                minimum = sequence + 1;
-              }
-              return page;
-            });
+        .thenApply(page -> requireMatches(chain, page, filter, isMatch, fromSequence));
+  }
+
+  private static <R> Page<R> requireMatches(
+      Chain<R> chain,
+      Page<R> page,
+      Map<String, String> filter,
+      Predicate<R> isMatch,
+      long fromSequence) {
+    long minimum = fromSequence;
+    for (R record : page.records()) {
+      long sequence = chain.getLink(record).sequence();
+      if (sequence < minimum || !isMatch.test(record)) {
+        throw new VerificationException(
+            "element %d is not a match for %s from sequence %d"
+                .formatted(sequence, new TreeMap<>(filter), minimum));
+      }
+      minimum = sequence + 1;
+    }
+    return page;
   }
 
   private <R> CompletableFuture<Page<R>> fetchPage(

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
   /**
    * Stores the payment with {@code reference}, in any spelling, if the store lacks it. Returns the
-   * sequence up to which the server has searched. Only its word shows that it omitted nothing.
+   * sequence up to which the server has searched.
    */
   CompletableFuture<Long> searchPayment(Address recipient, String reference, Duration timeout) {
     CompletableFuture<Long> searched = CompletableFuture.completedFuture(Long.MAX_VALUE);

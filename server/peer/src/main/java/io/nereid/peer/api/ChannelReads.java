@@ -1,5 +1,6 @@
 package io.nereid.peer.api;
 
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
@@ -147,6 +148,9 @@ public final class ChannelReads {
   }
 
   private static int countRecords(@Nullable Object value) {
+    if (value instanceof SignedSearch search) {
+      return countRecords(search.page());
+    }
     return value instanceof StatePage states
         ? states.states().size()
         : value instanceof CreditPage credits ? credits.credits().size() : 0;

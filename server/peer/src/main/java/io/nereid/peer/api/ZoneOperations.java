@@ -1,5 +1,6 @@
 package io.nereid.peer.api;
 
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.peer.api.Operation.Priority;
 import io.nereid.peer.api.Route.Renderer;
 import io.nereid.protocol.api.BatchFormat;
@@ -64,6 +65,14 @@ public final class ZoneOperations {
               "/v1/revocations",
               Renderer.DOCUMENT,
               (request, _) -> Json.decode(request.body().array(), Revocation.class));
+
+  public static final Operation<SearchRead, SignedSearch> SEARCH_STATES =
+      Operation.of(19, Priority.READ, SearchRead.class, SignedSearch.class)
+          .withRoute(
+              "GET",
+              "/v1/channels/{address}/search",
+              Renderer.ofRead(SignedSearch.class),
+              SearchRead::parse);
 
   /** Asks for the outcome of the transfer {@code transferId}, which names {@code sequence}. */
   public record OutcomeRead(ChannelRead read, Hash transferId, long sequence) {

@@ -1,5 +1,6 @@
 package io.nereid.zone.api;
 
+import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
@@ -84,6 +85,10 @@ public final class ZoneApi implements ChannelHistory {
         read -> read,
         (read, reply) ->
             withLeader(reply, leader -> leader.getReads().readTitleProof(read.channel(), reply)));
+    reads.addRead(
+        ZoneOperations.SEARCH_STATES,
+        SearchRead::toChannelRead,
+        (read, reply) -> withLeader(reply, leader -> leader.getReads().searchStates(read, reply)));
     reads.addRead(ZoneOperations.READ_OUTCOME, ZoneOperations.OutcomeRead::read, this::readOutcome);
     service.addEncoded(
         ZoneOperations.READ_TITLE_LIST,

@@ -1,5 +1,7 @@
 package io.nereid.zone.leader;
 
+import io.nereid.protocol.api.SignedSearch;
+import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
@@ -134,6 +136,21 @@ public final class ZoneReads {
                 reply.succeed(
                     new ChannelEvidence(
                         state, page.credits().isEmpty() ? null : page.credits().getFirst()))));
+  }
+
+  /** Signs the matches, so that a gateway cannot remove one. */
+  public void searchStates(SearchRead read, Reply<SignedSearch> reply) {
+    Hash networkId = read.token().request().networkId();
+    int generation = machine.getGeneration();
+    Reply<SignedSearch> tracked = replies.track(reply);
+    readStates(
+        read.toPageQuery(),
+        ReadPriority.HISTORY,
+        tracked.continueWith(
+            page ->
+                loop.compute(
+                    () -> SignedSearch.sign(networkId, read.query(), page, generation, key),
+                    tracked::succeed)));
   }
 
   public void readTitleProof(Address channel, Reply<TitleProof> reply) {

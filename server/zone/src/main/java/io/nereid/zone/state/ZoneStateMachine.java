@@ -92,6 +92,10 @@ public final class ZoneStateMachine {
     epochHeader = snapshot.manifest.epochHeader();
   }
 
+  public int getGeneration() {
+    return generation;
+  }
+
   public ZoneState getState() {
     return state;
   }

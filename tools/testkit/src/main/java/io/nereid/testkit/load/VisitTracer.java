@@ -107,7 +107,7 @@ final class VisitTracer implements HttpClient {
   private static String describeRequest(HttpRequest request) {
     String path = request.path();
     if (path.startsWith("/v1/channels/")) {
-      return path.endsWith("/states") ? "history" : "channel";
+      return path.endsWith("/states") || path.endsWith("/search") ? "history" : "channel";
     }
     return path.equals(PAYMENT_PATH) ? "payment" : "other";
   }

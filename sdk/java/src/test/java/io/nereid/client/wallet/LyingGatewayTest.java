@@ -1,0 +1,115 @@
+package io.nereid.client.wallet;
+
+import static io.nereid.client.TestWallet.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.nereid.client.TestWallet;
+import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.SignedSearch;
+import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.Receipt;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Whoever relays a search cannot make a wallet miss an earlier payment. */
+class LyingGatewayTest {
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(2).withGateways(1));
+  private final TestWallet alice = TestWallet.withHomeKey(cluster, 0).fund(1_000);
+  private final TestWallet shop = TestWallet.withHomeKey(cluster, 1).fund(1_000);
+
+  @ParameterizedTest
+  @CsvSource({"reference,other", "from,2"})
+  void answerToAnotherQueryPaysNothing(String parameter, String value) {
+    alice.pay(shop, 70, "rent");
+    alice.pay(shop, 1, "later");
+    TestWallet restored = alice.restoreFromKey().rewriteRequests(replaceParameter(parameter, value));
+
+    assertThatThrownBy(() -> restored.pay(shop, 70, "rent"))
+        .isInstanceOf(VerificationException.class);
+    assertThatThrownBy(() -> restored.getPayment(shop, "rent"))
+        .isInstanceOf(VerificationException.class);
+    assertThat(shop.getBalance()).isEqualTo(1_071);
+  }
+
+  @Test
+  void omittedRefundAllowsNoSecondOne() {
+    Receipt received = alice.pay(shop, 100, "order").toReceipt().orElseThrow();
+    shop.join(shop.getCore().refund(received, 60, "first", TIMEOUT));
+    shop.pay(alice, 1, "later");
+    TestWallet restored =
+        shop.restoreFromKey().rewriteRequests(replaceParameter("refunds_of", Hash.ZERO.toString()));
+
+    assertThatThrownBy(
+            () -> restored.join(restored.getCore().refund(received, 60, "second", TIMEOUT)))
+        .isInstanceOf(VerificationException.class);
+    assertThat(alice.getBalance()).isEqualTo(961);
+  }
+
+  @Test
+  void signatureCoversTheMatchesTheHeadAndTheNonce() {
+    alice.pay(shop, 70, "rent");
+    StatePage page =
+        new StatePage(
+            alice.join(alice.getCore().getReader().findPayment(shop.getAddress(), "rent", 1, TIMEOUT)).records(),
+            1);
+    StatePage empty = new StatePage(List.of(), 1);
+    Hash networkId = alice.getNetwork().getNetworkId();
+    PublicKey zoneKey = cluster.getZoneKey(0, 0).getPublicKey();
+    SignedSearch.Query query = createQuery();
+    SignedSearch match = SignedSearch.sign(networkId, query, page, 0, cluster.getZoneKey(0, 0));
+    SignedSearch noMatch = SignedSearch.sign(networkId, query, empty, 0, cluster.getZoneKey(0, 0));
+
+    noMatch.verify(networkId, query, zoneKey);
+    assertThatThrownBy(() -> noMatch.verify(networkId, createQuery(), zoneKey))
+        .isInstanceOf(VerificationException.class);
+    for (SignedSearch forged :
+        List.of(
+            new SignedSearch(empty, null),
+            new SignedSearch(empty, match.proof()),
+            new SignedSearch(new StatePage(List.of(), 2), noMatch.proof()))) {
+      assertThatThrownBy(() -> forged.verify(networkId, query, zoneKey))
+          .isInstanceOf(VerificationException.class);
+    }
+  }
+
+  @Test
+  void watchtowersProveAPaymentWhileItsZoneIsSilent() {
+    alice.pay(shop, 70, "rent");
+    alice.pay(shop, 1, "later");
+    cluster.listReplicas(0).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(10));
+    TestWallet restored = alice.restoreFromKey();
+
+    assertThat(restored.pay(shop, 70, "rent").status()).isEqualTo(Status.FINAL);
+    assertThat(restored.pay(shop, 5, "tea").status()).isEqualTo(Status.NOT_SENT);
+  }
+
+  private SignedSearch.Query createQuery() {
+    return new SignedSearch.Query(
+        alice.getAddress(), 1, 1, "rent", shop.getAddress(), null, Hash.generate(simulation.getRandom()));
+  }
+
+  private static UnaryOperator<HttpRequest> replaceParameter(String name, String value) {
+    return request -> {
+      Map<String, String> query = new TreeMap<>(request.query());
+      query.replace(name, value);
+      return new HttpRequest(request.method(), request.path(), query, request.headers(), request.body());
+    };
+  }
+}
