@@ -26,5 +26,11 @@ and the 10 s by which `zone_time` may lead a block. The SDKs' own lifetime of 20
 **Limit.** A second device has its own store, and `abandoned` speaks only of that store's transfers. So does a copy that keeps the file: a disk's snapshot, or a restore over the original that skips unchanged files.
 A browser's or an application's own store has no such file, and one that an earlier release last opened has no record. Take two runs that differ only in whether the other
 device has a transfer in the network. The store's files and every server's answers are the same in both, so a lookup must answer the same. Only a wait of 40 s in every lookup of
-every wallet would tell them apart, and a live device could still sign after that. `RestoreTest.paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore` is expected to fail.
+every wallet would tell them apart, and a live device could still sign after that.
 For a store of an earlier release, one wait at its first start would be enough. That was not built, since it would also make every upgraded original answer `unknown` for 40 s.
+
+**So a lookup no longer says `abandoned`.** Its status is `not_found`, which says what the zone has confirmed and no more. `abandoned` remains the verdict on one call to pay, and the manual and the CLI say that it speaks of this store.
+`RestoreTest.paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore` now expects `not_found` where it expected `unknown`: the payment can still follow, but no answer denies that.
+
+A [cancellation](bug-unknown-outlasts-progress-bound.md) in every lookup would stop the other device's transfer, and was rejected: a lookup would write, and the other device would sign again if its call is open. A restored wallet's `pay` does cancel,
+instead of answering `unknown`.

@@ -15,9 +15,16 @@ TypeScript searches a key's earlier zones, and both SDKs a sealed zone, directly
 **Cost.** A second watchtower read, after the first, for each search of an unpaid reference. Such a search fails while one watchtower is down and another rebuilds that part of its index.
 A zone's watchtowers may now ask each other for such a search (peer version 3). One whose peers are both of dceecdca answers alone.
 
-**Open.** A node that lies can still omit a match: the expected failure in `moves-and-exits.test.ts` changes the reference in the search's URL. A signature on the answer would not help,
-since each replica holds the zone's key. A state commits only to its predecessor, so the only proof of absence is every state that the store lacks, as `payouts` reads them. The cold
-start's limit of 25 KB allows about ten. A commitment to the paid references in each state would be a new protocol, and would cover no existing history.
+**Fix, for a gateway.** The leader signs the query, the client's nonce, the matches' ids and the head, on a worker thread. Both SDKs require that signature before they conclude that a reference is unpaid, or sum refunds.
+This entry first said that a signature would not help, since each replica holds the zone's key. But a gateway holds none, and it is the node that faces the public.
+
+The search has its own route, since a header on `/states` would have tied it to the page encodings, and earlier clients keep that route. A found payment needs no signature, so a gateway still asks the watchtowers of a silent zone.
+The nonce is needed only for a lookup: a transfer names the head that was searched, so a replayed answer could not make it pay twice.
+
+`LyingGatewayTest` and `moves-and-exits.test.ts` change the query, remove the signature and replay an answer. Every search of the simulation's wallets is signed. Each costs the zone one signature and the wallet one verification.
+
+**Open.** A replica that lies can still omit a match, which is outside the fault model: the only proof of absence is every state that the store lacks, as `payouts` reads them.
+A gateway can also hide another channel of the key, or the end of its chain, since views and watchtowers' answers are unsigned. That cannot affect a key at its open home.
 
 **Failed attempt.** The Java wallet was changed to read its whole gap instead of searching. With only 300 earlier payments, a restored wallet then received 411,546 bytes before it had paid,
 against `ColdStartTest`'s limit of 15,000, and three of that class's five tests failed. The cost grows with the history, and a TypeScript store, which keeps none, would pay it at every start.

@@ -160,7 +160,7 @@ export class PaymentLookup {
       }
       const isSent = this.state.attempts.listSent(key).length > 0;
       if (!isSent && this.state.attempts.lostTransferExpiry === undefined)
-        return { ...payment, status: 'abandoned', reason: 'not_found' };
+        return { ...payment, status: 'not_found' };
       const cause = new NereidError(
         isSent ? 'a transfer was sent, and the zone can sign it until it expires' : LOST_TRANSFER_MESSAGE,
       );
@@ -201,7 +201,7 @@ export class PaymentLookup {
     const debit =
       (await searchDebit(watchtowers.debits, payment, { signal })).debit ??
       (await this.otherChannels.findDebits([payment], undefined, signal))[0];
-    return debit ? describeDebit(debit) : { ...payment, status: 'abandoned', reason: 'not_found' };
+    return debit ? describeDebit(debit) : { ...payment, status: 'not_found' };
   }
 
   async #readView(signal: AbortSignal): Promise<ChannelView> {

@@ -46,10 +46,12 @@ export type AbandonReason =
   | 'refund_exceeds_payment'
   | 'recipient_zone_sealed'
   | 'other_channel_open'
-  | 'rejected'
-  | 'not_found';
+  | 'rejected';
 
-/** The zone confirmed that the reference is not paid, and no transfer of this wallet can pay it. */
+/**
+ * The reference was not paid when the zone answered, and no transfer of this store can pay it. One that
+ * another device has in flight still can.
+ */
 export interface Abandoned {
   readonly status: 'abandoned';
   readonly reason: AbandonReason;
@@ -64,6 +66,11 @@ interface Unknown {
   readonly cause: unknown;
 }
 
+/** Nobody had paid the reference when the zone answered, and this store has no transfer for it. */
+interface NotFound {
+  readonly status: 'not_found';
+}
+
 export type PaymentOutcome =
   | DebitedOutcome
   | Abandoned
@@ -75,7 +82,7 @@ export type PaymentOutcome =
 export type PaymentResult = PaymentTerms & PaymentOutcome;
 
 /** The result of `getPayment`. Only a signed payment has an amount. */
-export type PaymentStatus = (PaymentTerms & DebitedOutcome) | (PaymentKey & (Abandoned | Unknown));
+export type PaymentStatus = (PaymentTerms & DebitedOutcome) | (PaymentKey & (NotFound | Unknown));
 
 export interface UnresolvedPayment extends PaymentTerms {
   readonly status: 'unknown' | 'pending';

@@ -224,7 +224,7 @@ export class Wallet extends Channel {
     if (stored) return stored;
     const wasPaying = this.#queue.isPaying(key);
     const status = await this.runCall(options, (signal) => this.#lookup.getPayment(payment, signal));
-    return status.status === 'abandoned' && (wasPaying || this.#queue.isPaying(key))
+    return status.status === 'not_found' && (wasPaying || this.#queue.isPaying(key))
       ? { ...payment, status: 'unknown', cause: new NereidError('a call to pay it is in progress') }
       : status;
   }

@@ -340,7 +340,7 @@ test('a restored wallet calls no payment abandoned while a transfer of the lost 
   await sendLate?.();
   const outcome = await waitUntil('an outcome', async () => {
     const lookup = await restored.getPayment(rent);
-    return ['final', 'abandoned'].includes(lookup.status) && lookup.status;
+    return ['final', 'not_found'].includes(lookup.status) && lookup.status;
   });
   // On a slow machine, the transfer may have expired before it was sent.
   assert.ok(status === 'unknown' || status === outcome, `${status}, then ${outcome}`);

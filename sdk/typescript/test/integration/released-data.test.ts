@@ -45,7 +45,7 @@ test('the released store keeps its payments, resolves the open one and pays agai
     const { status } = await wallet.getPayment({ recipient, reference: 'in-doubt' });
     return status === 'unknown' ? undefined : status;
   });
-  assert.equal(resolved, 'abandoned');
+  assert.equal(resolved, 'not_found');
   assertStatus(await wallet.pay({ recipient, amount: 5n, reference: 'after-upgrade' }), 'final');
 
   assert.equal(await wallet.getBalance(), 895n);

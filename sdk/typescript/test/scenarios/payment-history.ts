@@ -33,8 +33,8 @@ export class PaymentHistory {
     const isPaid = this.#paidReferences.includes(reference);
     if (status === 'final' || status === 'pending')
       assert.ok(isPaid, `${reference} is ${status}, but not paid`);
-    if (status !== 'abandoned') return;
-    assert.ok(!isPaid, `${reference} is abandoned, but paid`);
+    if (status !== 'abandoned' && status !== 'not_found') return;
+    assert.ok(!isPaid, `${reference} is ${status}, but paid`);
     this.#undecided.get(reference)?.delete(store);
   }
 }

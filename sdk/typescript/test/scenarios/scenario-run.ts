@@ -96,7 +96,7 @@ export class ScenarioRun {
         }
         this.#history.acceptChains(await this.#readPaidReferences());
         this.#history.acceptStatus(device.store, step.reference, getStatus(outcome));
-        checkOutcome(outcome, step.expect ?? ['final', 'pending', 'unknown', 'abandoned']);
+        checkOutcome(outcome, step.expect ?? ['final', 'pending', 'unknown', 'not_found']);
         return;
       }
       case 'list-unresolved': {

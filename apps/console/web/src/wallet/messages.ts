@@ -24,7 +24,6 @@ export const ABANDON_MESSAGES: Record<AbandonReason, string> = {
   link_down: TRY_LATER,
   link_full: TRY_LATER,
   net_debit_cap: 'Your zone has reached its limit for the moment. Try again later.',
-  not_found: 'It did not reach the zone in time.',
   expired: 'It did not reach the zone in time.',
   invalid_totals: 'The zone refused it.',
   rejected: 'The zone rejected it.',

@@ -41,6 +41,8 @@ function describeOutcome(
       return ['critical', `${amount} was not sent.`, 'No money moved.'];
     case 'reclaimed':
       return ['warning', `${amount} was returned.`, "The recipient's zone was sealed first."];
+    case 'not_found':
+      return ['critical', `${amount} was not paid.`, ABANDON_MESSAGES.expired];
     case 'abandoned':
       return ['critical', `${amount} was not paid.`, ABANDON_MESSAGES[outcome.reason]];
   }

@@ -381,12 +381,12 @@ class WalletCommandsIT {
                 .asString())
         .isEqualTo("3.00");
     assertThat(
-            runCommand(1, "wallet status -w @phone " + shop + " -r other").get("reason").asString())
+            runCommand(1, "wallet status -w @phone " + shop + " -r other").get("status").asString())
         .isEqualTo("not_found");
     runCommand(0, "wallet pay -w @tablet " + shop + " 1 -r first");
     assertThat(
             runCommand(1, "wallet status -w @tablet " + shop + " -r other")
-                .get("reason")
+                .get("status")
                 .asString())
         .isEqualTo("not_found");
     assertThat(runCommand(0, "wallet status -w @tablet").get("payments")).isEmpty();

@@ -51,7 +51,7 @@ record PaymentReport(
   static int getExitCode(PaymentResult.Status status) {
     return switch (status) {
       case FINAL -> 0;
-      case ABANDONED, RECLAIMED -> 1;
+      case ABANDONED, NOT_FOUND, RECLAIMED -> 1;
       case PENDING -> 3;
       case UNKNOWN -> 4;
       case NOT_SENT -> 5;
@@ -81,7 +81,10 @@ record PaymentReport(
       case PENDING ->
           "Pending: %s\nThe money has left irrevocably%s. %s confirms its arrival."
               .formatted(summary, message == null ? "" : " (" + message + ")", check);
-      case ABANDONED -> "Abandoned: %s\nNothing was paid: %s.".formatted(summary, message);
+      case ABANDONED -> "Abandoned: %s\nThis wallet paid nothing: %s.".formatted(summary, message);
+      case NOT_FOUND ->
+          "Not found: %s\nNobody has paid it so far, and this wallet is not paying it. Another device with the key may be."
+              .formatted(summary);
       case UNKNOWN ->
           "Unknown: %s\nIt may have been paid (%s). %s finds out, without paying."
               .formatted(summary, message, check);

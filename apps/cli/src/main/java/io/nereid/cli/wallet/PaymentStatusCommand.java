@@ -4,7 +4,6 @@ import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
-import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
@@ -36,7 +35,6 @@ import picocli.CommandLine.Parameters;
 final class PaymentStatusCommand implements Callable<Integer> {
   private record Unpaid(
       PaymentResult.Status status,
-      @Nullable AbandonReason reason,
       @Nullable String message,
       Address recipient,
       String reference) {}
@@ -80,8 +78,8 @@ final class PaymentStatusCommand implements Callable<Integer> {
     } catch (WalletDirectory.LockedException locked) {
       PaymentLookup lookup = findWithTemporaryStore(address, text);
       // The process that holds the lock may have sent a transfer that is not signed yet.
-      return lookup.status() == PaymentResult.Status.ABANDONED
-          ? new PaymentLookup(PaymentResult.Status.UNKNOWN, null, locked.getMessage(), null, null)
+      return lookup.status() == PaymentResult.Status.NOT_FOUND
+          ? new PaymentLookup(PaymentResult.Status.UNKNOWN, locked.getMessage(), null, null)
           : lookup;
     }
   }
@@ -123,7 +121,7 @@ final class PaymentStatusCommand implements Callable<Integer> {
           .print(output);
     }
     output.printResult(
-        new Unpaid(lookup.status(), lookup.reason(), lookup.message(), address, text),
+        new Unpaid(lookup.status(), lookup.message(), address, text),
         PaymentReport.describeStatus(
             lookup.status(),
             false,

@@ -138,7 +138,7 @@ final class PaymentExecutor {
     return switch (result.status()) {
       case FINAL, PENDING, RECLAIMED ->
           applyDebit(payment, result.status(), Objects.requireNonNull(result.debit()));
-      case UNKNOWN, NOT_SENT -> deferPayment(payment, "zone_unavailable");
+      case UNKNOWN, NOT_SENT, NOT_FOUND -> deferPayment(payment, "zone_unavailable");
       case ABANDONED -> {
         AbandonReason reason = Objects.requireNonNull(result.reason());
         String name = reason.name().toLowerCase(Locale.ROOT);

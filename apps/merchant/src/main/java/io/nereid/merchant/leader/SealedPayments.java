@@ -25,7 +25,7 @@ record SealedPayments(AsyncWallet wallet, ChannelReader watchtowers, ZoneMonitor
     return wallet
         .getPayment(payment.recipient(), payment.reference(), PaymentExecutor.TIMEOUT)
         .exceptionally(
-            _ -> new PaymentLookup(PaymentResult.Status.UNKNOWN, null, REASON, null, null))
+            _ -> new PaymentLookup(PaymentResult.Status.UNKNOWN, REASON, null, null))
         .thenCompose(
             lookup ->
                 lookup.debit() == null

@@ -18,7 +18,6 @@ public enum AbandonReason {
   INVOICE_EXPIRED("the invoice has expired"),
   REFUND_EXCEEDS_PAYMENT("the refunds would exceed the payment"),
   RECIPIENT_ZONE_SEALED("the recipient's zone is sealed for good; ask for another address"),
-  NOT_FOUND("the channel has no payment with this recipient and reference"),
   OTHER_CHANNEL_OPEN("the key pays from its channel in another zone, until that one has an exit");
 
   private final String description;

@@ -7,22 +7,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is known about a recipient and a reference, without any attempt to pay.
  *
- * @param status never {@code NOT_SENT}
- * @param reason present exactly if the status is {@code ABANDONED}
- * @param message the cause, if the status is {@code ABANDONED} or {@code UNKNOWN}, or if {@link
- *     #isFinalityUnknown}
+ * @param status never {@code NOT_SENT} or {@code ABANDONED}, which are verdicts on a call
+ * @param message the cause, if the status is {@code UNKNOWN}, or if {@link #isFinalityUnknown}
  * @param debit present once the sender's zone has signed; it has the amount
  * @param receipt present once the recipient's zone has signed
  */
 public record PaymentLookup(
     PaymentResult.Status status,
-    @Nullable AbandonReason reason,
     @Nullable String message,
     @Nullable DebitEvidence debit,
     @Nullable Receipt receipt) {
   static PaymentLookup fromResult(PaymentResult result) {
     return new PaymentLookup(
-        result.status(), null, result.message(), result.debit(), result.toReceipt().orElse(null));
+        result.status(), result.message(), result.debit(), result.toReceipt().orElse(null));
   }
 
   /**
@@ -35,16 +32,14 @@ public record PaymentLookup(
 
   /** Returns this lookup, given that a server has confirmed its status. */
   PaymentLookup withKnownFinality() {
-    return isFinalityUnknown() ? new PaymentLookup(status, reason, null, debit, receipt) : this;
+    return isFinalityUnknown() ? new PaymentLookup(status, null, debit, receipt) : this;
   }
 
   static PaymentLookup ofNotFound() {
-    AbandonReason reason = AbandonReason.NOT_FOUND;
-    return new PaymentLookup(
-        PaymentResult.Status.ABANDONED, reason, reason.getDescription(), null, null);
+    return new PaymentLookup(PaymentResult.Status.NOT_FOUND, null, null, null);
   }
 
   static PaymentLookup ofUnknown(String message) {
-    return new PaymentLookup(PaymentResult.Status.UNKNOWN, null, message, null, null);
+    return new PaymentLookup(PaymentResult.Status.UNKNOWN, message, null, null);
   }
 }

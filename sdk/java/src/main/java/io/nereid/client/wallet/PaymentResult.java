@@ -56,7 +56,10 @@ public record PaymentResult(
     FINAL,
     /** The money has left irrevocably; its arrival is not confirmed yet. */
     PENDING,
-    /** The zone has confirmed that the reference is not paid, and no transfer can pay it. */
+    /**
+     * The reference was not paid when the zone answered, and no transfer of this store can pay it.
+     * One that another device has in flight still can.
+     */
     ABANDONED,
     /** The payment may have happened, or may still. {@code getPayment} finds out. */
     UNKNOWN,
@@ -64,7 +67,9 @@ public record PaymentResult(
     /** The recipient's zone was sealed before it received the money, which came back. */
     RECLAIMED,
     /** This call paid nothing and never will. The zone did not say if another device has paid. */
-    NOT_SENT
+    NOT_SENT,
+    /** Only of a lookup: nobody had paid the reference, and this store has no transfer for it. */
+    NOT_FOUND
   }
 
   static PaymentResult ofRecord(Payment payment, StateRecord record, boolean duplicate) {

@@ -31,7 +31,7 @@ class HomeZoneTest {
     Duration start = simulation.getElapsedTime();
 
     assertThat(alice.fund(100).pay(shop, 5, "tea").status()).isEqualTo(Status.FINAL);
-    assertThat(alice.getPayment(shop, "cake").reason()).isEqualTo(AbandonReason.NOT_FOUND);
+    assertThat(alice.getPayment(shop, "cake").status()).isEqualTo(Status.NOT_FOUND);
     TestWallet restored = alice.restoreFromKey();
     assertThat(restored.join(restored.getCore().restoreFromNetwork(TIMEOUT)))
         .isEqualTo(EvidenceSource.ZONE);

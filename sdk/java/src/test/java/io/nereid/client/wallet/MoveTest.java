@@ -185,7 +185,7 @@ class MoveTest {
     simulation.runFor(Duration.ofSeconds(20));
     servers.forEach(Host::resume);
 
-    assertThat(restored.join(lookup).reason()).isEqualTo(AbandonReason.NOT_FOUND);
+    assertThat(restored.join(lookup).status()).isEqualTo(Status.NOT_FOUND);
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost store's last transfer can reach the zone after the wallet has been restored. */
 class RestoreTest {
@@ -38,20 +37,17 @@ class RestoreTest {
 
   @Test
   void paymentInFlightIsNotAbandoned() {
-    assertNotAbandonedWhileInFlight(this::restoreWallet);
+    assertNotAbandonedWhileInFlight(this::restoreWallet, Status.UNKNOWN);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-abandoned-then-paid-after-restore.md",
-      withExceptions = AssertionError.class)
   void paymentInFlightIsNotAbandonedByAnEarlierCopyOfTheStore() {
     TestWallet copy = alice.restoreFromKey();
     copy.getBalance();
-    assertNotAbandonedWhileInFlight(() -> copy);
+    assertNotAbandonedWhileInFlight(() -> copy, Status.NOT_FOUND);
   }
 
-  private void assertNotAbandonedWhileInFlight(Supplier<TestWallet> replacement) {
+  private void assertNotAbandonedWhileInFlight(Supplier<TestWallet> replacement, Status expectedStatus) {
     alice.pay(shop, 1, "first");
     delayRequestsOfAlice(Duration.ofSeconds(3));
     alice.startPayment(shop, 70, "rent");
@@ -63,7 +59,7 @@ class RestoreTest {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(restored.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
-    assertThat(firstStatus).isEqualTo(Status.UNKNOWN);
+    assertThat(firstStatus).isEqualTo(expectedStatus);
   }
 
   @Test
@@ -87,7 +83,7 @@ class RestoreTest {
       }
     }
 
-    assertThat(lookUpRent(original)).isEqualTo(Status.ABANDONED);
+    assertThat(lookUpRent(original)).isEqualTo(Status.NOT_FOUND);
     assertThat(lookUpRent(copy)).isEqualTo(Status.UNKNOWN);
   }
 
@@ -171,7 +167,7 @@ class RestoreTest {
 
     assertThat(restored.getPayment(shop, "car").status()).isEqualTo(Status.UNKNOWN);
     assertThat(restored.pay(shop, 70, "rent").reason()).isEqualTo(AbandonReason.LINK_DOWN);
-    assertThat(restored.getPayment(shop, "car").reason()).isEqualTo(AbandonReason.NOT_FOUND);
+    assertThat(restored.getPayment(shop, "car").status()).isEqualTo(Status.NOT_FOUND);
     assertThat(restored.pay(shop, 5_000, "car").reason())
         .isEqualTo(AbandonReason.INSUFFICIENT_FUNDS);
   }
@@ -219,16 +215,16 @@ class RestoreTest {
   }
 
   @Test
-  void unpaidReferenceIsAbandonedAfterTheLongestLifetimeOrAPayment() {
+  void unpaidReferenceIsNotFoundAfterTheLongestLifetimeOrAPayment() {
     TestWallet waiting = restoreWallet();
     waiting.getHost().restart();
     assertThat(waiting.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
     simulation.runFor(Duration.ofSeconds(41));
-    assertThat(waiting.getPayment(shop, "rent").status()).isEqualTo(Status.ABANDONED);
+    assertThat(waiting.getPayment(shop, "rent").status()).isEqualTo(Status.NOT_FOUND);
 
     TestWallet paying = restoreWallet();
     paying.pay(shop, 1, "first");
-    assertThat(paying.getPayment(shop, "rent").status()).isEqualTo(Status.ABANDONED);
+    assertThat(paying.getPayment(shop, "rent").status()).isEqualTo(Status.NOT_FOUND);
   }
 
   private void delayRequestsOfAlice(Duration delay) {

@@ -353,7 +353,7 @@ class TwoZoneKeyTest {
         .isEqualTo(Status.UNKNOWN);
     sealZoneOfAlice();
 
-    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.ABANDONED);
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.NOT_FOUND);
     assertThat(alice.getCore().listUnresolvedPayments()).isEmpty();
   }
 

@@ -34,7 +34,7 @@ class UnresolvedPaymentTest {
     assertThat(alice.getCore().listUnresolvedPayments()).isEmpty();
 
     simulation.getNetwork().heal();
-    assertThat(alice.getPayment(shop, "order").reason()).isEqualTo(AbandonReason.NOT_FOUND);
+    assertThat(alice.getPayment(shop, "order").status()).isEqualTo(Status.NOT_FOUND);
     assertThat(shop.getBalance()).isZero();
   }
 
@@ -67,7 +67,7 @@ class UnresolvedPaymentTest {
     assertThat(alice.getPayment(shop, "given up").status()).isEqualTo(Status.UNKNOWN);
     assertThat(alice.pay(shop, 7, "next").status()).isEqualTo(Status.FINAL);
     assertThat(listUnresolvedReferences()).isEmpty();
-    assertThat(alice.getPayment(shop, "given up").status()).isEqualTo(Status.ABANDONED);
+    assertThat(alice.getPayment(shop, "given up").status()).isEqualTo(Status.NOT_FOUND);
     assertThat(shop.getBalance()).isEqualTo(8);
   }
 
@@ -97,7 +97,7 @@ class UnresolvedPaymentTest {
 
     assertThat(listUnresolvedReferences()).containsExactly("lost");
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(alice.getPayment(shop, "lost").status()).isEqualTo(Status.ABANDONED);
+    assertThat(alice.getPayment(shop, "lost").status()).isEqualTo(Status.NOT_FOUND);
     assertThat(listUnresolvedReferences()).isEmpty();
   }
 

@@ -123,7 +123,7 @@ public final class WalletDriver {
       case "get_payment" -> {
         PaymentLookup lookup =
             wallet.getPayment(Address.parse(text.apply("recipient")), text.apply("reference"));
-        return new Report(lookup.status(), lookup.reason(), null);
+        return new Report(lookup.status(), null, null);
       }
       case "create_invoice" -> {
         Duration lifetime = Duration.ofMillis(request.get("expires_in_millis").asLong());
