@@ -18,11 +18,10 @@ No page took more than 0.9 s. The first run's logs were not kept, so it is only 
 
 **Wrong guess.** That the resumable rebuild of the index had stopped.
 
-**Fix.** `Waits.waitForPages` gives the failed and empty pages of one read 120 s together, so a repair has as long as before. The pages that arrive are bounded only by their request's timeout.
+**Undone fix.** For one release, only the failed and empty pages of a read counted toward its 120 s, so the scenario no longer failed on slow reads. That weakened the test, while the fault was the reads' cost:
+each record decoded and hashed a whole block. The limit again covers the whole read, as at dceecdca.
 
-**Tests.** The scenario itself, and `WaitsTest`. `FileFaultTest` pins the names of the kinds, and makes each of them partly old on the simulator.
+**Tests.** The scenario itself. `FileFaultTest` pins the names of the kinds, and makes each of them partly old on the simulator.
 
-**Cost.** The scenario no longer fails on slow reads.
-
-**Runs since.** A copy that starts at the third fault (`--zones 4 --servers 3 --gateways 1 --rate 300 --seed 839201`) passed `SWAPPED` on the running and the stopped node, and `FOREIGN` on the running one: 60 faults
+**Runs with the weaker limit.** A copy that starts at the third fault (`--zones 4 --servers 3 --gateways 1 --rate 300 --seed 839201`) passed `SWAPPED` on the running and the stopped node, and `FOREIGN` on the running one: 60 faults
 and three rebuilds. It was stopped for lack of time. The other nine passes have not run on real processes since the archive stores packs. At `--rate 100` the totals file did not appear within the first wait's 120 s.

@@ -1,6 +1,5 @@
 package io.nereid.protocol;
 
-import io.nereid.protocol.api.SignedSearch;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.BatchFormat;
@@ -10,6 +9,7 @@ import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;

@@ -1,6 +1,5 @@
 package io.nereid.protocol;
 
-import io.nereid.protocol.api.SignedSearch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -21,6 +20,7 @@ import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;

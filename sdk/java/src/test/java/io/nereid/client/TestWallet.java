@@ -1,6 +1,5 @@
 package io.nereid.client;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.rpc.NetworkClient;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A wallet process on a simulated cluster, with the blocking calls that tests need. */
@@ -67,7 +67,9 @@ public final class TestWallet implements Connection {
                   new NetworkClient(
                       started.getLoop(),
                       (url, request, timeout, listener) ->
-                          started.getHttpClient().send(url, rewriter.apply(request), timeout, listener),
+                          started
+                              .getHttpClient()
+                              .send(url, rewriter.apply(request), timeout, listener),
                       cluster.getGenesis(),
                       cluster.getTopology());
               wallet =

@@ -4,8 +4,6 @@ import io.nereid.peer.api.HistoryOperations;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.ZoneOperations;
-import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.codec.Bytes;
 
@@ -35,7 +33,8 @@ record SearchRoute(Front front, Backends backends) {
         reply.continueWith(
             page -> {
               if (SignedSearch.isConclusive(read.query(), page)) {
-                reply.succeed(ZoneOperations.SEARCH_STATES.encodeResult(new SignedSearch(page, null)));
+                reply.succeed(
+                    ZoneOperations.SEARCH_STATES.encodeResult(new SignedSearch(page, null)));
               } else {
                 front.call(zone.replicas(), ZoneOperations.SEARCH_STATES, read, reply);
               }

@@ -34,10 +34,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 final class PaymentStatusCommand implements Callable<Integer> {
   private record Unpaid(
-      PaymentResult.Status status,
-      @Nullable String message,
-      Address recipient,
-      String reference) {}
+      PaymentResult.Status status, @Nullable String message, Address recipient, String reference) {}
 
   private record Unresolved(List<PaymentReport> payments) {}
 

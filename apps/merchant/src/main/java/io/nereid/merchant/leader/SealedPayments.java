@@ -24,8 +24,7 @@ record SealedPayments(AsyncWallet wallet, ChannelReader watchtowers, ZoneMonitor
   CompletableFuture<OutgoingPayment> resolvePayment(OutgoingPayment payment) {
     return wallet
         .getPayment(payment.recipient(), payment.reference(), PaymentExecutor.TIMEOUT)
-        .exceptionally(
-            _ -> new PaymentLookup(PaymentResult.Status.UNKNOWN, REASON, null, null))
+        .exceptionally(_ -> new PaymentLookup(PaymentResult.Status.UNKNOWN, REASON, null, null))
         .thenCompose(
             lookup ->
                 lookup.debit() == null

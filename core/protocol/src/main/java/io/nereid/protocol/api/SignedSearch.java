@@ -67,7 +67,8 @@ public record SignedSearch(StatePage page, @Nullable Proof proof) {
     VerificationException.require(
         isConclusive(query, page)
             || (proof != null
-                && zoneKey.verify(Domain.SEARCH, Terms.of(networkId, query, page), proof.signature)),
+                && zoneKey.verify(
+                    Domain.SEARCH, Terms.of(networkId, query, page), proof.signature)),
         "zone %s has not signed this answer to the search of %s",
         query.channel.zone(),
         query.channel);

@@ -1,10 +1,9 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.api.BatchFormat;
-import io.nereid.protocol.api.SignedSearch;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CompactPage;
@@ -13,6 +12,7 @@ import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
@@ -316,7 +316,8 @@ public final class ChannelReader {
             page ->
                 verifyRecords(Chain.STATES, page.records(), deadline)
                     .thenApply(
-                        unused -> requireMatches(Chain.STATES, page, filter, isMatch, query.from())));
+                        unused ->
+                            requireMatches(Chain.STATES, page, filter, isMatch, query.from())));
   }
 
   private <R> CompletableFuture<Page<R>> findMatches(

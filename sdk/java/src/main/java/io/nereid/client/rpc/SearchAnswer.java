@@ -31,7 +31,9 @@ record SearchAnswer(SignedSearch search, boolean isFinalityUnknown) {
     SignedSearch.Proof proof = search.proof();
     List<List<ZoneKey>> knownKeys = verifier.getCurrent().getRegistry().zones();
     // A leader that has not heard of its successor yet is no forger, so the caller asks again.
-    if (proof != null && zone < knownKeys.size() && proof.generation() < knownKeys.get(zone).size() - 1) {
+    if (proof != null
+        && zone < knownKeys.size()
+        && proof.generation() < knownKeys.get(zone).size() - 1) {
       return CompletableFuture.failedFuture(
           new ApiException(
               ErrorCode.UNAVAILABLE,

@@ -38,7 +38,8 @@ class LyingGatewayTest {
   void answerToAnotherQueryPaysNothing(String parameter, String value) {
     alice.pay(shop, 70, "rent");
     alice.pay(shop, 1, "later");
-    TestWallet restored = alice.restoreFromKey().rewriteRequests(replaceParameter(parameter, value));
+    TestWallet restored =
+        alice.restoreFromKey().rewriteRequests(replaceParameter(parameter, value));
 
     assertThatThrownBy(() -> restored.pay(shop, 70, "rent"))
         .isInstanceOf(VerificationException.class);
@@ -66,7 +67,10 @@ class LyingGatewayTest {
     alice.pay(shop, 70, "rent");
     StatePage page =
         new StatePage(
-            alice.join(alice.getCore().getReader().findPayment(shop.getAddress(), "rent", 1, TIMEOUT)).records(),
+            alice
+                .join(
+                    alice.getCore().getReader().findPayment(shop.getAddress(), "rent", 1, TIMEOUT))
+                .records(),
             1);
     StatePage empty = new StatePage(List.of(), 1);
     Hash networkId = alice.getNetwork().getNetworkId();
@@ -102,14 +106,21 @@ class LyingGatewayTest {
 
   private SignedSearch.Query createQuery() {
     return new SignedSearch.Query(
-        alice.getAddress(), 1, 1, "rent", shop.getAddress(), null, Hash.generate(simulation.getRandom()));
+        alice.getAddress(),
+        1,
+        1,
+        "rent",
+        shop.getAddress(),
+        null,
+        Hash.generate(simulation.getRandom()));
   }
 
   private static UnaryOperator<HttpRequest> replaceParameter(String name, String value) {
     return request -> {
       Map<String, String> query = new TreeMap<>(request.query());
       query.replace(name, value);
-      return new HttpRequest(request.method(), request.path(), query, request.headers(), request.body());
+      return new HttpRequest(
+          request.method(), request.path(), query, request.headers(), request.body());
     };
   }
 }

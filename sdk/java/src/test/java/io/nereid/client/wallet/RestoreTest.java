@@ -47,7 +47,8 @@ class RestoreTest {
     assertNotAbandonedWhileInFlight(() -> copy, Status.NOT_FOUND);
   }
 
-  private void assertNotAbandonedWhileInFlight(Supplier<TestWallet> replacement, Status expectedStatus) {
+  private void assertNotAbandonedWhileInFlight(
+      Supplier<TestWallet> replacement, Status expectedStatus) {
     alice.pay(shop, 1, "first");
     delayRequestsOfAlice(Duration.ofSeconds(3));
     alice.startPayment(shop, 70, "rent");

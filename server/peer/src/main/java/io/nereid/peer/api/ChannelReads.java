@@ -1,12 +1,12 @@
 package io.nereid.peer.api;
 
-import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;

@@ -1,6 +1,5 @@
 package io.nereid.peer.api;
 
-import io.nereid.protocol.api.SignedSearch;
 import io.nereid.peer.api.Operation.Priority;
 import io.nereid.peer.api.Route.Renderer;
 import io.nereid.protocol.api.BatchFormat;
@@ -8,6 +7,7 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Json;

@@ -1,6 +1,5 @@
 package io.nereid.zone.api;
 
-import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
@@ -12,6 +11,7 @@ import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.Service;
 import io.nereid.peer.api.ZoneOperations;
 import io.nereid.protocol.api.ApiError;

@@ -1,10 +1,9 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.api.SignedSearch;
-import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.watchtower.KnownHead;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.ApiError;
@@ -15,6 +14,7 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;

@@ -2,7 +2,6 @@ package io.nereid.testkit.chaos;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongToIntFunction;
 
 /** Blocking waits for a scenario's thread. */
 public final class Waits {
@@ -39,30 +38,6 @@ public final class Waits {
     if (!tryWaitUntil(RECOVERY_TIMEOUT, condition)) {
       throw new ScenarioFailure(
           "expected within " + RECOVERY_TIMEOUT.toSeconds() + " s: " + expectation);
-    }
-  }
-
-  /**
-   * Reads {@code expectedCount} items, through a {@code pageReader} that receives the count so far
-   * and returns the size of the next page. Only the empty pages count toward {@code stallTimeout},
-   * all of them together, since the time for the others grows with {@code expectedCount}.
-   */
-  public static void waitForPages(
-      String expectation, long expectedCount, Duration stallTimeout, LongToIntFunction pageReader) {
-    long stalledNanos = 0;
-    for (long readCount = 0; readCount < expectedCount; ) {
-      long start = System.nanoTime();
-      int pageSize = pageReader.applyAsInt(readCount);
-      readCount += pageSize;
-      if (pageSize == 0) {
-        sleep(POLL_PERIOD);
-        stalledNanos += System.nanoTime() - start;
-      }
-      if (stalledNanos > stallTimeout.toNanos()) {
-        throw new ScenarioFailure(
-            "stalled for %d s in total, after %d items: %s"
-                .formatted(stallTimeout.toSeconds(), readCount, expectation));
-      }
     }
   }
 

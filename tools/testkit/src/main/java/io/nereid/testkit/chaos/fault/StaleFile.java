@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -188,18 +189,20 @@ public final class StaleFile implements Scenario {
     ChaosRun run = round.run();
     Address merchant = LoadPhases.getHotMerchant(run);
     DirectClient client = new DirectClient(run.getClients().getProbeContext());
+    AtomicLong readCount = new AtomicLong();
     long creditCount = run.getChecker().beginRead(merchant).creditSequence();
-    Waits.waitForPages(
+    Waits.waitUntil(
         watchtower + " serves the " + creditCount + " credits of " + merchant,
-        creditCount,
-        Waits.RECOVERY_TIMEOUT,
-        readCount ->
-            run.getClients()
-                .call(
-                    _ ->
-                        client
-                            .readCredits(watchtower, merchant, readCount + 1)
-                            .handle((page, _) -> page == null ? 0 : page.credits().size())));
+        () -> {
+          int pageSize =
+              run.getClients()
+                  .call(
+                      _ ->
+                          client
+                              .readCredits(watchtower, merchant, readCount.get() + 1)
+                              .handle((page, _) -> page == null ? 0 : page.credits().size()));
+          return readCount.addAndGet(pageSize) >= creditCount;
+        });
     run.waitUntilChecksPass();
   }
 
