@@ -387,6 +387,22 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/SignedTopology' } }
         default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: publishTopology
+      tags: [zone, watchtower, ledger]
+      description: >-
+        Give a node a topology that the operator has signed, which it passes on to its peers. The answer is bad_signature for
+        another signer, and malformed if the node has a later topology, or another of that revision. A gateway lacks this route.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/SignedTopology' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { type: object, required: [revision], properties: { revision: { type: string } } } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/claims:
     post:
       operationId: submitClaim

@@ -83,7 +83,8 @@ test('a client with the first client.json uses an added zone, and follows its ga
       await driver.kill();
     }
   }
-  assert.deepEqual(learnedJson, JSON.parse(await readFile(cluster.clientFile, 'utf8')));
+  const current = JSON.parse(await readFile(cluster.clientFile, 'utf8')) as { topology: object };
+  assert.deepEqual(learnedJson, { ...current, topology: { ...current.topology, revoked_serials: [] } });
   assert.equal((await client.getAudit({ epoch: 'next' })).zones.length, 2);
   await assert.rejects(client.openWallet({ key, zone: 2, store: new MemoryStore() }), InputError);
 

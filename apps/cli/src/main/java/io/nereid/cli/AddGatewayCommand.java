@@ -22,6 +22,7 @@ final class AddGatewayCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     return options.changeTopology(
+        output,
         () ->
             addition.addNode(
                 NodeId.Role.GATEWAY, Placement::addGateway, streamPort, options, output));

@@ -19,6 +19,7 @@ final class AddWatchtowerCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     return options.changeTopology(
+        output,
         () ->
             addition.addNode(
                 NodeId.Role.WATCHTOWER, Placement::addWatchtower, null, options, output));

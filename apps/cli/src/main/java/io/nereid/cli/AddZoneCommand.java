@@ -60,7 +60,7 @@ final class AddZoneCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::addZone);
+    return options.changeTopology(output, this::addZone);
   }
 
   private int addZone() {

@@ -92,8 +92,7 @@ final class DrainWatchtowerCommand implements Callable<Integer> {
         Map.of("moves", moves, "remaining_zones", remaining),
         remaining.isEmpty()
             ? "Moved %s. 'nereid operator remove-watchtower %s' removes it.".formatted(plan, source)
-            : "Moved %s. %s keeps the zones %s. Copy client.json to every node."
-                .formatted(plan, source, remaining));
+            : "Moved %s. %s keeps the zones %s.".formatted(plan, source, remaining));
     return 0;
   }
 }

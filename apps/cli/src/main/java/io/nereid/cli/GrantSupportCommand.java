@@ -38,7 +38,7 @@ final class GrantSupportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::grantKey);
+    return options.changeFiles(this::grantKey);
   }
 
   private int grantKey() {

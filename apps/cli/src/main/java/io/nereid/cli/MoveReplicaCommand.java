@@ -47,7 +47,7 @@ final class MoveReplicaCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::moveReplica);
+    return options.changeTopology(output, this::moveReplica);
   }
 
   private int moveReplica() {
@@ -77,18 +77,14 @@ final class MoveReplicaCommand implements Callable<Integer> {
                   replica.index(), topology.getGroup(replica.zone()), previous.server(), server));
     }
     deployment.moveReplica(replica, next);
-    String sourceStep =
-        next.listServers().contains(previous.server())
-            ? "Copy server.json to %s, and restart it."
-            : "Stop %s, which has no replica left.";
     output.printResult(
         next.getNode(replica),
-        String.join(
-            "\n",
-            "1. " + sourceStep.formatted(previous.server()),
-            "2. Copy revoked.json and client.json to every other node.",
-            "3. Copy %s to its host, and start or restart it."
-                .formatted(deployment.getProcessDirectory(server))));
+        "Copy %s to its host, and start or restart it.%s"
+            .formatted(
+                deployment.getProcessDirectory(server),
+                next.listServers().contains(previous.server())
+                    ? ""
+                    : " Stop %s, which has no replica left.".formatted(previous.server())));
     return 0;
   }
 }

@@ -57,7 +57,7 @@ final class NodeAddition {
     deployment.addNodes(next);
     output.printResult(
         added,
-        "Issued %s. Copy client.json to every other node, then start %s from it."
+        "Issued %s. Copy it to the host, and start %s from it."
             .formatted(deployment.getNodeDirectory(added.name()).path(), added.name()));
     return 0;
   }

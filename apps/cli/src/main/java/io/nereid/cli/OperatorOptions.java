@@ -1,10 +1,13 @@
 package io.nereid.cli;
 
 import io.nereid.client.Connection;
+import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.operator.TopologyPublisher;
 import io.nereid.cluster.operator.ZoneOperator;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -38,8 +41,47 @@ final class OperatorOptions {
   }
 
   /** Returns the exit code of {@code change}, which rewrites files that it has read. */
-  int changeTopology(Supplier<Integer> change) {
+  int changeFiles(Supplier<Integer> change) {
     return isDryRun ? change.get() : getDeployment().runExclusively(change);
+  }
+
+  /**
+   * Like {@link #changeFiles}, and sends the topology to the nodes. It does so even if nothing has
+   * changed, which finishes an interrupted run.
+   */
+  int changeTopology(Output output, Supplier<Integer> change) {
+    return changeFiles(
+        () -> {
+          Topology previous = getDeployment().readNetwork().topology();
+          int exitCode = change.get();
+          ClientConfig next = getDeployment().readNetwork();
+          if (!isDryRun && next.signedTopology() != null) {
+            publishTopology(previous, next, output);
+          }
+          return exitCode;
+        });
+  }
+
+  private static void publishTopology(Topology previous, ClientConfig next, Output output) {
+    TopologyPublisher.Result result;
+    try (StatusClient client = new StatusClient(next, StatusCommand.TIMEOUT)) {
+      result = client.publishTopology(previous, next);
+    }
+    if (!result.conflicts().isEmpty()) {
+      output.printProgress(
+          "warning: nodes refused the change, so this deployment directory is not the newest: "
+              + result.conflicts().getFirst());
+    } else if (result.accepted().isEmpty()) {
+      output.printProgress(
+          "warning: no node took the change. Copy the deployment's client.json to any running node.");
+    } else {
+      output.printProgress(
+          "%d nodes have revision %d of the topology. The gateways%s fetch it from them."
+              .formatted(
+                  result.accepted().size(),
+                  next.getRevision(),
+                  result.unreached().isEmpty() ? "" : " and " + result.unreached()));
+    }
   }
 
   /** Bypasses the gateways, so that a procedure works while they are down. */

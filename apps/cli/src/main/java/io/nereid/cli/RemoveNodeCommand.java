@@ -60,7 +60,7 @@ abstract class RemoveNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::removeNode);
+    return options.changeTopology(output, this::removeNode);
   }
 
   private int removeNode() {
@@ -75,10 +75,7 @@ abstract class RemoveNodeCommand implements Callable<Integer> {
     if (!isRemoved) {
       deployment.removeNode(node, next);
     }
-    output.printResult(
-        Map.of("removed", node),
-        "Removed %s. Stop it, and copy revoked.json and client.json to every other node."
-            .formatted(node));
+    output.printResult(Map.of("removed", node), "Removed %s. Stop it.".formatted(node));
     return 0;
   }
 }

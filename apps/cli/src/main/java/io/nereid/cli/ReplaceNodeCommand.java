@@ -49,7 +49,7 @@ final class ReplaceNodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::replaceNode);
+    return options.changeTopology(output, this::replaceNode);
   }
 
   private int replaceNode() {
@@ -76,7 +76,7 @@ final class ReplaceNodeCommand implements Callable<Integer> {
     }
     output.printResult(
         deployment.reissueProcess(name, target.machine(), target.isolation()).getFirst(),
-        "Issued %s. Copy revoked.json and client.json to every other node, then start the new %s from it."
+        "Issued %s. Copy it to the host, and start the new %s from it."
             .formatted(deployment.getProcessDirectory(name), name));
     return 0;
   }

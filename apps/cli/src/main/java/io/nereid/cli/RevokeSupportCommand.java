@@ -19,7 +19,7 @@ final class RevokeSupportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::revokeKey);
+    return options.changeFiles(this::revokeKey);
   }
 
   private int revokeKey() {

@@ -26,7 +26,7 @@ final class SetSitesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return options.changeTopology(this::setSites);
+    return options.changeTopology(output, this::setSites);
   }
 
   private int setSites() {

@@ -1,11 +1,14 @@
 package io.nereid.cluster;
 
+import io.nereid.cluster.operator.TopologyPublisher;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.HealthProbe;
 import io.nereid.runtime.health.HealthRules;
 import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.health.Problem;
+import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
@@ -19,6 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class StatusClient implements AutoCloseable {
   private final NettyEventLoop loop;
   private final HealthProbe probe;
+  private final HttpClient http;
 
   public StatusClient(ClientConfig network, Duration timeout) {
     this.loop =
@@ -28,17 +32,17 @@ public final class StatusClient implements AutoCloseable {
             failure ->
                 LoggerFactory.getLogger(StatusClient.class)
                     .error("A status request failed", failure));
-    this.probe =
-        new HealthProbe(
-            loop,
-            new NettyHttpClient(loop, network.caCertificate()),
-            network.genesis(),
-            network.topology(),
-            timeout);
+    this.http = new NettyHttpClient(loop, network.caCertificate());
+    this.probe = new HealthProbe(loop, http, network.genesis(), network.topology(), timeout);
   }
 
   public NetworkHealth assessNetwork() {
     return loop.call(probe::assessNetwork).join();
+  }
+
+  /** See {@link TopologyPublisher#publishTopology}. */
+  public TopologyPublisher.Result publishTopology(Topology previous, ClientConfig next) {
+    return loop.call(() -> new TopologyPublisher(http).publishTopology(previous, next)).join();
   }
 
   public List<NodeStatus> fetchStatuses(List<NodeId> nodes) {

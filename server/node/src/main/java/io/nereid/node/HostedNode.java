@@ -2,9 +2,9 @@ package io.nereid.node;
 
 import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
-import io.nereid.peer.api.TopologyRoute;
+import io.nereid.peer.topology.TopologyGossip;
+import io.nereid.peer.topology.TopologyStore;
 import io.nereid.peer.watchtower.ReleaseTopics;
-import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
@@ -30,6 +30,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +46,15 @@ final class HostedNode {
   private static final int MAX_DEFAULT_WORKERS = 8;
 
   /** Where a node's configuration and its data are. */
-  record Directories(NodeDirectory config, Path data) {}
+  record Directories(NodeDirectory config, Path data) {
+    /** Returns the later one of the installed topology and the one that the node has fetched. */
+    ClientConfig readNewestNetwork() throws IOException {
+      ClientConfig installed = config.readNetwork();
+      IdentityFile.claimDirectory(
+          data, config.readSettings().name(), installed.genesis().computeNetworkId());
+      return new TopologyStore(new LocalDisk(data).openDirectory("state"), installed).readNewest();
+    }
+  }
 
   /** The body of {@code GET /v1/health}. */
   private record Health(NodeId node, Hash networkId) {}
@@ -56,7 +65,15 @@ final class HostedNode {
   private final HttpListeners http;
   private final Servers.Server server;
   private List<FileTime> loadedVersion;
-  private volatile @Nullable SignedTopology signedTopology;
+  private final TopologyGossip gossip;
+  private final BigInteger certificateSerial;
+  private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  /** The content of {@code revoked.json}. */
+  private volatile Set<BigInteger> installedRevocations;
+
+  /** Owned by the event loop. */
+  private boolean isStopping;
 
   /** Starts node {@code index} of the {@code nodeCount} that share this process. */
   HostedNode(Directories directories, int index, int nodeCount, ServerLatency latency)
@@ -66,16 +83,23 @@ final class HostedNode {
     NodeDirectory.Settings settings = config.readSettings();
     JsonLogProvider.setNodeName(settings.name().toString());
     loadedVersion = config.readModificationTimes();
-    ClientConfig description = config.readNetwork();
-    Topology.Node self = description.topology().getNode(settings.name());
-    TlsCredentials credentials = config.readCredentials(description);
+    installedRevocations = config.readRevokedSerials();
+    ClientConfig installed = config.readNetwork();
+    Topology.Node self = installed.topology().getNode(settings.name());
+    TlsCredentials credentials = config.readCredentials(installed);
+    certificateSerial = credentials.certificate().getSerialNumber();
     checkCertificate(credentials.certificate(), self.name());
-    Health health = new Health(self.name(), description.genesis().computeNetworkId());
+    Health health = new Health(self.name(), installed.genesis().computeNetworkId());
     IdentityFile.claimDirectory(dataDirectory, health.node, health.networkId);
     MonitoredDisk disk =
         new MonitoredDisk(
             new LocalDisk(dataDirectory).openDirectory("state"),
             dataDirectory.resolve("state").toString());
+    TopologyStore topologyStore = new TopologyStore(disk, installed);
+    ClientConfig newest = topologyStore.readNewest();
+    ClientConfig description =
+        installed.withTopology(
+            installed.topology().withAddressesOf(newest.topology(), self.name()));
 
     int defaultWorkerCount =
         Math.min(MAX_DEFAULT_WORKERS, Runtime.getRuntime().availableProcessors());
@@ -85,7 +109,7 @@ final class HostedNode {
             nodeCount == 1 ? "node" : "node" + index, workerCount, NodeProcess::halt);
     network = new NettyNetwork(loop, credentials, description.topology(), health.networkId);
     AcceptorEnvironment acceptor = openReleaseLane(workerCount);
-    reloadPeers();
+    loop.runAndWait(() -> network.reconfigure(newest.topology(), listRevokedSerials(newest)));
     Router router = new Router();
     PrometheusMetrics metrics = new PrometheusMetrics();
     metrics.addRoute(router);
@@ -104,7 +128,6 @@ final class HostedNode {
                 exchange,
                 Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
 
-    TopologyRoute.add(router, () -> signedTopology);
     Environment environment = new Environment(loop, network, disk, router, metrics);
     http =
         self.name().role() == NodeId.Role.GATEWAY
@@ -120,6 +143,9 @@ final class HostedNode {
                 credentials.certificate(),
                 dataDirectory,
                 description.topology()));
+    gossip =
+        loop.call(
+            () -> TopologyGossip.start(environment, topologyStore, newest, this::applyNetwork));
     String bindAddress =
         Objects.requireNonNullElse(
             settings.bindAddress(), Hosts.isLoopback(self.host()) ? self.host() : "0.0.0.0");
@@ -160,7 +186,9 @@ final class HostedNode {
     try {
       List<FileTime> version = config.readModificationTimes();
       if (!version.equals(loadedVersion)) {
-        reloadPeers();
+        ClientConfig installed = config.readNetwork();
+        installedRevocations = config.readRevokedSerials();
+        loop.runAndWait(() -> gossip.install(installed));
         loadedVersion = version;
         LOG.info("Reloaded the peer addresses and the revoked certificates");
       }
@@ -172,10 +200,16 @@ final class HostedNode {
 
   /** Hands over any leadership, or answers a gateway's open requests. */
   CompletableFuture<Boolean> stop() {
-    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-    // The second task follows the socket flush that the server's last messages have queued.
-    loop.execute(() -> server.stop(() -> loop.execute(() -> stopped.complete(true))));
+    loop.execute(this::stopServer);
     return stopped.thenCombine(http.drain(), (isStopped, _) -> isStopped);
+  }
+
+  private void stopServer() {
+    if (!isStopping) {
+      isStopping = true;
+      // The task follows the socket flush that the server's last messages have queued.
+      server.stop(() -> loop.execute(() -> stopped.complete(true)));
+    }
   }
 
   private static void checkCertificate(X509Certificate certificate, NodeId name) {
@@ -188,10 +222,19 @@ final class HostedNode {
     }
   }
 
-  private void reloadPeers() {
-    ClientConfig description = config.readNetwork();
-    Set<BigInteger> revokedSerials = config.readRevokedSerials();
-    loop.runAndWait(() -> network.reconfigure(description.topology(), revokedSerials));
-    signedTopology = description.signedTopology();
+  /** Runs on the event loop. */
+  private void applyNetwork(ClientConfig description) {
+    Set<BigInteger> revokedSerials = listRevokedSerials(description);
+    network.reconfigure(description.topology(), revokedSerials);
+    if (revokedSerials.contains(certificateSerial) && !isStopping) {
+      LOG.error("This node was replaced, moved or removed: its certificate is revoked");
+      stopServer();
+    }
+  }
+
+  private Set<BigInteger> listRevokedSerials(ClientConfig description) {
+    Set<BigInteger> serials = new HashSet<>(installedRevocations);
+    serials.addAll(description.listRevokedSerials());
+    return serials;
   }
 }

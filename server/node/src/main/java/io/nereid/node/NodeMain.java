@@ -2,12 +2,18 @@ package io.nereid.node;
 
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.ServerDirectory;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.DirectoryLock;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.logging.JsonLogProvider;
 import io.nereid.runtime.logging.LogWriter;
+import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** The entry point of a node or a zone server: {@code NodeMain CONFIG_DIRECTORY DATA_DIRECTORY}. */
@@ -54,9 +60,33 @@ public final class NodeMain {
         // Held until the process ends.
         var _ = DirectoryLock.acquire(node.data());
       }
-      NodeProcess.run(nodes);
+      NodeProcess.run(server.exists() ? dropMovedReplicas(name, nodes) : nodes);
     } finally {
       LogWriter.STANDARD_ERROR.flush(LOG_FLUSH_TIMEOUT);
     }
+  }
+
+  /** Drops the replicas that {@code server.json} still lists after their move to another server. */
+  private static List<HostedNode.Directories> dropMovedReplicas(
+      String server, List<HostedNode.Directories> replicas) throws IOException {
+    List<ClientConfig> networks = new ArrayList<>();
+    for (HostedNode.Directories replica : replicas) {
+      networks.add(replica.readNewestNetwork());
+    }
+    ClientConfig newest =
+        Collections.max(networks, Comparator.comparingLong(ClientConfig::getRevision));
+    List<NodeId> moved =
+        newest.topology().listPeers().stream()
+            .filter(node -> !server.equals(node.server()))
+            .map(Topology.Node::name)
+            .toList();
+    List<HostedNode.Directories> remaining =
+        replicas.stream().filter(it -> !moved.contains(it.config().readSettings().name())).toList();
+    if (remaining.isEmpty()) {
+      throw new ClusterException(
+          "%s has no replica in revision %d of the topology"
+              .formatted(server, newest.getRevision()));
+    }
+    return remaining;
   }
 }

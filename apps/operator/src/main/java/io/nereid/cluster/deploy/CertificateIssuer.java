@@ -38,6 +38,13 @@ record CertificateIssuer(Deployment deployment) {
     return JsonFiles.read(getRegistryFile(), CertificateRegistry.class).certificates;
   }
 
+  List<String> listRevokedSerials() {
+    return readRegistry().stream()
+        .filter(IssuedCertificate::revoked)
+        .map(IssuedCertificate::serial)
+        .toList();
+  }
+
   /** Returns the registry with every certificate of {@code nodes} revoked. */
   List<IssuedCertificate> markRevoked(List<NodeId> nodes) {
     return readRegistry().stream()

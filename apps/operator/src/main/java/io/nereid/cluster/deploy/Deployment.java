@@ -479,22 +479,18 @@ public record Deployment(Path path) {
     return new CertificateIssuer(this);
   }
 
-  /** Signs the topology as its next revision, which the nodes then pass on to wallets. */
+  /** Signs the topology as its next revision, which the nodes pass on to peers and wallets. */
   private void publishChange(ClientConfig network) {
     List<Topology.Node> retiredNodes = new ArrayList<>(readNetwork().topology().listPeers());
     retiredNodes.addAll(readRetiredNodes());
     retiredNodes.removeAll(network.topology().listPeers());
     JsonFiles.write(getRetiredNodesFile(), retiredNodes.stream().distinct().toList());
-    publish(network.signTopology(readOperatorKey()));
+    publish(network.signTopology(readOperatorKey(), getIssuer().listRevokedSerials()));
   }
 
   /** Writes the topology and the revocations to every node's directory, then the client file. */
   private void publish(ClientConfig network) {
-    List<String> revokedSerials =
-        getIssuer().readRegistry().stream()
-            .filter(IssuedCertificate::revoked)
-            .map(IssuedCertificate::serial)
-            .toList();
+    List<String> revokedSerials = getIssuer().listRevokedSerials();
     for (NodeId node : network.topology().listPeerNames()) {
       NodeDirectory directory = getNodeDirectory(network.topology(), node);
       directory.writeRevokedSerials(revokedSerials);

@@ -4,16 +4,21 @@ import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.SigningKey;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The public description of a network, which is all that a wallet needs.
  *
  * @param caCertificate the PEM certificate of the authority behind the nodes' HTTPS certificates
- * @param signedTopology what nodes tell clients with an older file; absent until the first change
+ * @param signedTopology what nodes tell clients and peers with an older file; absent until the
+ *     first change
  */
 public record ClientConfig(
     Genesis genesis,
@@ -52,12 +57,31 @@ public record ClientConfig(
     return new ClientConfig(genesis, Topology.fromSigned(signed), caCertificate, signed);
   }
 
-  /** Returns this network with its topology signed as the next revision. */
-  public ClientConfig signTopology(SigningKey operatorKey) {
-    String json = new String(Json.encode(topology), StandardCharsets.UTF_8);
+  /**
+   * Returns this network with its topology signed as the next revision.
+   *
+   * @param revokedSerials those of all revoked certificates, in hexadecimal. They are a further
+   *     field of the signed JSON, which wallets ignore.
+   */
+  public ClientConfig signTopology(SigningKey operatorKey, List<String> revokedSerials) {
+    ObjectNode fields = Json.MAPPER.valueToTree(topology);
+    fields.putPOJO("revoked_serials", revokedSerials);
+    String json = new String(Json.encode(fields), StandardCharsets.UTF_8);
     return withSignedTopology(
         new SignedTopology.Terms(genesis.computeNetworkId(), getRevision() + 1, json)
             .sign(operatorKey));
+  }
+
+  /** Returns the serial numbers of the certificates that the signed topology revokes. */
+  public List<BigInteger> listRevokedSerials() {
+    List<BigInteger> serials = new ArrayList<>();
+    if (signedTopology != null) {
+      Json.MAPPER
+          .readTree(signedTopology.terms().json())
+          .path("revoked_serials")
+          .forEach(serial -> serials.add(new BigInteger(serial.asString(), 16)));
+    }
+    return serials;
   }
 
   public long getRevision() {

@@ -217,6 +217,23 @@ public record Topology(
     return new Topology(replacements, zoneWatchtowers, gateways, groups);
   }
 
+  /**
+   * Returns this topology with the addresses, gateways and spare watchtowers of {@code newer}. The
+   * zones and their watchtowers stay, since nodes must change those in a procedure's order. So does
+   * the address of {@code local}, whose successor may run elsewhere.
+   */
+  public Topology withAddressesOf(Topology newer, NodeId local) {
+    Map<NodeId, Node> merged = new LinkedHashMap<>();
+    nodes.stream()
+        .filter(node -> node.name.role() != NodeId.Role.GATEWAY || node.name.equals(local))
+        .forEach(node -> merged.put(node.name, node));
+    newer.nodes.stream()
+        .filter(node -> node.name.role() != NodeId.Role.ZONE || merged.containsKey(node.name))
+        .filter(node -> !getGroupReplica(node.name).equals(local))
+        .forEach(node -> merged.put(node.name, node));
+    return new Topology(List.copyOf(merged.values()), zoneWatchtowers, newer.gateways, groups);
+  }
+
   /** Returns the topology of a client that calls the nodes directly. */
   public Topology withoutGateways() {
     return new Topology(nodes, zoneWatchtowers, null, groups);

@@ -5,10 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TopologyTest {
+  @Test
+  void takesNewerAddressesButKeepsItsZonesAndItsOwnAddress() {
+    List<NodeId> watchtowers = List.of(NodeId.ofWatchtower(0));
+    List<NodeId> reassigned = List.of(NodeId.ofWatchtower(1));
+    Topology installed =
+        new Topology(
+            createNodes("old", "zone-0-0 zone-0-1 watchtower-0 gateway-0"), List.of(watchtowers));
+    Topology newer =
+        new Topology(
+            createNodes("new", "zone-0-0 zone-0-1 zone-1-0 watchtower-1 gateway-1"),
+            List.of(reassigned, reassigned));
+
+    Topology merged = installed.withAddressesOf(newer, NodeId.ofReplica(0, 0));
+
+    assertThat(merged.zoneWatchtowers()).containsExactly(watchtowers);
+    assertThat(merged.nodes())
+        .map(node -> node.name() + "@" + node.host())
+        .containsExactlyInAnyOrder(
+            "zone-0-0@old",
+            "zone-0-1@new",
+            "watchtower-0@old",
+            "watchtower-1@new",
+            "gateway-1@new");
+  }
+
+  private static List<Topology.Node> createNodes(String host, String names) {
+    return Stream.of(names.split(" "))
+        .map(name -> new Topology.Node(NodeId.parse(name), host, 7400, "https://" + host))
+        .toList();
+  }
+
   /** Each word has the hosts of one zone's replicas. */
   @ParameterizedTest
   @CsvSource({

@@ -1,5 +1,6 @@
 package io.nereid.runtime.net;
 
+import io.nereid.runtime.config.Topology;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -73,6 +74,11 @@ public abstract class MultiplexedNetwork implements Network {
       @Override
       public int getPeerVersion(NodeId peer) {
         return MultiplexedNetwork.this.getPeerVersion(peer);
+      }
+
+      @Override
+      public String getUrl(NodeId peer, Topology initial) {
+        return MultiplexedNetwork.this.getUrl(peer, initial);
       }
 
       @Override

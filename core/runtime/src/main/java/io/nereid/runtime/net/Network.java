@@ -1,6 +1,7 @@
 package io.nereid.runtime.net;
 
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.runtime.config.Topology;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,11 @@ public interface Network {
    */
   default int getPeerVersion(NodeId peer) {
     return VersionRange.SUPPORTED.max();
+  }
+
+  /** Returns the URL of {@code node} in the newest topology, or else in {@code initial}. */
+  default String getUrl(NodeId node, Topology initial) {
+    return initial.getNode(node).url();
   }
 
   /** Returns the bytes that wait to be sent to {@code peer}, from all zones of this node. */

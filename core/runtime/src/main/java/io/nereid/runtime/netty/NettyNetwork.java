@@ -54,6 +54,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private final LinkedHashSet<PeerConnection> inboundHandshakes = new LinkedHashSet<>();
   private Map<NodeId, Topology.Node> addresses;
   private Map<NodeId, NodeId> groupReplicas;
+  private @Nullable Topology newestTopology;
   private Set<BigInteger> revokedSerials = Set.of();
 
   /** The network whose receivers get this one's messages. */
@@ -142,6 +143,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     this.addresses = indexByName(topology);
     this.groupReplicas = indexGroupReplicas(topology);
     this.revokedSerials = revokedSerials;
+    this.newestTopology = topology;
     for (Peer peer : peers.values()) {
       peer.closeConnectionsIf(connection -> connection.hasSerialIn(revokedSerials));
     }
@@ -214,6 +216,11 @@ public final class NettyNetwork extends MultiplexedNetwork {
   @Override
   public int getPeerVersion(NodeId peer) {
     return getPeer(getGroupReplica(peer)).getVersion().orElse(greeting.versions().min());
+  }
+
+  @Override
+  public String getUrl(NodeId node, Topology initial) {
+    return Objects.requireNonNullElse(newestTopology, initial).getNode(node).url();
   }
 
   @Override

@@ -140,7 +140,7 @@ final class StatusApi {
         context.getZone(),
         replica.getGeneration(),
         leader != null,
-        logLeader == null ? null : context.topology().getNode(logLeader).url(),
+        logLeader == null ? null : context.env().network().getUrl(logLeader, context.topology()),
         replica.getLog().isCaughtUp(),
         head.height(),
         leader != null ? leader.getReleasedHeight() : machine.getReleasedHeight(),

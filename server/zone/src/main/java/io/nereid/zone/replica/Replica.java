@@ -107,7 +107,10 @@ public final class Replica {
   public ApiError createNotLeaderError() {
     NodeId hint = findLogLeader();
     NodeId local = context.env().network().getLocalNode();
-    String url = hint == null || hint.equals(local) ? null : context.topology().getNode(hint).url();
+    String url =
+        hint == null || hint.equals(local)
+            ? null
+            : context.env().network().getUrl(hint, context.topology());
     return new ApiError(
         ErrorCode.NOT_LEADER,
         local + " does not lead its zone",
