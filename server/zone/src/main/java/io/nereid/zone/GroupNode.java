@@ -100,7 +100,7 @@ public final class GroupNode {
   }
 
   /** Returns null unless this replica holds the zone's current key. */
-  private @Nullable Replica findReplica(int zone) {
+  public @Nullable Replica findReplica(int zone) {
     Replica zoneReplica = replica.getZone(zone);
     return zoneReplica.hasCurrentKey() ? zoneReplica : null;
   }

@@ -33,6 +33,7 @@ import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.GroupNode;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
+import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -251,6 +252,14 @@ public final class SimulatedCluster {
   private static Environment createGatewayCore(Environment process) {
     return new Environment(
         process.loop(), process.network(), process.disk(), new Router(), process.metrics());
+  }
+
+  /**
+   * Returns the state of {@code zone} in the running {@code replica}, so that a test can damage it.
+   */
+  public ZoneStateMachine getMachine(Host replica, int zone) {
+    GroupNode node = Objects.requireNonNull(groupNodes.get(replica.getNodeId()));
+    return Objects.requireNonNull(Objects.requireNonNull(node.findReplica(zone)).getMachine());
   }
 
   /** Starts what SIGTERM does to the running {@code replica}, which stops when that is done. */

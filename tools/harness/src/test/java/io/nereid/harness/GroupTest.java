@@ -20,6 +20,9 @@ import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.GroupNode;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
+import io.nereid.zone.state.Batch;
+import io.nereid.zone.state.ExecutionRules;
+import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,6 +90,20 @@ class GroupTest {
     for (String zone : List.of("0", "1", "2")) {
       assertThat(follower.getMetrics().getValue("nereid_zone_channels", "zone", zone)).isOne();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void replacesAFollowersWrongStateOfAnyZone(int zone) {
+    Host follower = replicas.get((replicas.indexOf(findLeader(0)) + 1) % 3);
+    ZoneStateMachine damaged = cluster.getMachine(follower, zone);
+    damaged.execute(
+        Batch.createFirst(ExecutionRules.LATEST.getVersion(), Hash.ZERO, damaged.getNetDebitCap()));
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getMachine(follower, zone)).isNotSameAs(damaged);
+    payAmong(0, 1, 2, 3);
   }
 
   @Test

@@ -54,11 +54,16 @@ public record Books(
 
   /** Returns whether the titles equal all that came in minus all that went out. */
   public boolean isBalanced() {
+    return isBalancedAt(computeNetOutflow());
+  }
+
+  /** Like {@link #isBalanced}, for a caller that keeps a running {@code netOutflow}. */
+  public boolean isBalancedAt(Int128 netOutflow) {
     return titlesTotal.equals(
         ledger
             .receivedAmount()
             .subtract(ledger.sentAmount())
-            .subtract(computeNetOutflow())
+            .subtract(netOutflow)
             .subtract(exitPayoutsSeen));
   }
 }

@@ -20,7 +20,7 @@ public record ZoneOptions(
   public static final ZoneOptions DEFAULT =
       new ZoneOptions(SnapshotPolicy.DEFAULT, 2_000_000, 1_000_000);
 
-  /** A channel takes 333 bytes, and up to 750 while snapshots share or replace its row. */
+  /** A channel takes up to 370 bytes, and 950 while snapshots share or replace its row. */
   private static final long HEAP_BYTES_PER_CHANNEL = 1_024;
 
   public ZoneOptions {

@@ -140,7 +140,8 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
       propose(batches.subList(batches.size() / 2, batches.size()), onApplied);
     } else {
       proposals.add(new Proposal(command, onApplied));
-      log.propose(COMMAND.encode(new Command.CompressedExecute(Compressed.compress(encoded))));
+      log.propose(
+          COMMAND.encode(new Command.CompressedExecute(Compressed.compressOnLoop(encoded))));
     }
   }
 

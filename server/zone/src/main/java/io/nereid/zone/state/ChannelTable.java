@@ -24,8 +24,11 @@ final class ChannelTable {
   /** Payers choose the keys, so the slot function has a secret. It affects no output. */
   private final long slotSeed;
 
-  /** Open addressing with linear probing; a slot holds a row index plus 1, or 0 if it is free. */
-  private int[] slots = new int[ROWS_PER_PAGE];
+  /**
+   * Open addressing with linear probing. A slot holds the key's hash code above its row index plus
+   * 1, or 0 if it is free. So neither a collision nor a resize reads a row.
+   */
+  private long[] slots;
 
   private int rowCount;
   private final SetDigest digest = new SetDigest();
@@ -39,10 +42,11 @@ final class ChannelTable {
     this.slotSeed = slotSeed;
     this.rowCount = rowCount;
     pages.addAll(initialPages);
+    slots = new long[Math.max(ROWS_PER_PAGE, Integer.highestOneBit(rowCount) * 4)];
     for (int row = 0; row < rowCount; row++) {
       digest.add(hashRow(row));
+      insertSlot(createSlot(Hash.read(openRow(row)), row));
     }
-    rebuildSlots();
   }
 
   int size() {
@@ -74,7 +78,16 @@ final class ChannelTable {
 
   /** Returns the row of {@code key}, or -1. */
   int findRow(PublicKey key) {
-    return slots[findSlot(key.value())] - 1;
+    Hash value = key.value();
+    int hashCode = hashKey(value);
+    int mask = slots.length - 1;
+    for (int index = hashCode & mask; slots[index] != 0; index = (index + 1) & mask) {
+      int row = toRow(slots[index]);
+      if (toHashCode(slots[index]) == hashCode && Hash.read(openRow(row)).equals(value)) {
+        return row;
+      }
+    }
+    return -1;
   }
 
   /**
@@ -84,10 +97,10 @@ final class ChannelTable {
   void prefetchRows(List<PublicKey> keys) {
     int[] rows = new int[keys.size()];
     for (int i = 0; i < rows.length; i++) {
-      rows[i] = computeFirstSlot(keys.get(i).value());
+      rows[i] = hashKey(keys.get(i).value()) & (slots.length - 1);
     }
     for (int i = 0; i < rows.length; i++) {
-      rows[i] = slots[rows[i]] - 1;
+      rows[i] = toRow(slots[rows[i]]);
     }
     int sum = 0;
     for (int row : rows) {
@@ -111,19 +124,19 @@ final class ChannelTable {
 
   /** Inserts or replaces the row of {@code channel}'s key, and returns its index. */
   int put(Channel channel) {
-    int slot = findSlot(channel.key().value());
-    if (slots[slot] == 0) {
-      slots[slot] = ++rowCount;
+    int row = findRow(channel.key());
+    if (row < 0) {
+      row = rowCount++;
+      insertSlot(createSlot(channel.key().value(), row));
     } else {
-      digest.remove(hashRow(slots[slot] - 1));
+      digest.remove(hashRow(row));
     }
-    int row = slots[slot] - 1;
     channel.writeRow(rowBuffer.reset());
     System.arraycopy(
         rowBuffer.getBuffer(), 0, prepareWrite(row), getOffset(row), Channel.ROW_BYTES);
     digest.add(hashRow(row));
     if (rowCount > slots.length / 2) {
-      rebuildSlots();
+      growSlots();
     }
     return row;
   }
@@ -160,23 +173,38 @@ final class ChannelTable {
     return new Decoder(pages.get(row / ROWS_PER_PAGE), getOffset(row), Channel.ROW_BYTES);
   }
 
-  private int findSlot(Hash key) {
+  private int hashKey(Hash key) {
+    return (int) key.mixWith(slotSeed);
+  }
+
+  private long createSlot(Hash key, int row) {
+    return (long) hashKey(key) << Integer.SIZE | (row + 1);
+  }
+
+  private static int toHashCode(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+
+  private static int toRow(long slot) {
+    return (int) slot - 1;
+  }
+
+  private void insertSlot(long slot) {
     int mask = slots.length - 1;
-    int slot = computeFirstSlot(key);
-    while (slots[slot] != 0 && !Hash.read(openRow(slots[slot] - 1)).equals(key)) {
-      slot = (slot + 1) & mask;
+    int index = toHashCode(slot) & mask;
+    while (slots[index] != 0) {
+      index = (index + 1) & mask;
     }
-    return slot;
+    slots[index] = slot;
   }
 
-  private int computeFirstSlot(Hash key) {
-    return (int) key.mixWith(slotSeed) & (slots.length - 1);
-  }
-
-  private void rebuildSlots() {
-    slots = new int[Math.max(ROWS_PER_PAGE, Integer.highestOneBit(rowCount) * 4)];
-    for (int row = 0; row < rowCount; row++) {
-      slots[findSlot(Hash.read(openRow(row)))] = row + 1;
+  private void growSlots() {
+    long[] priorSlots = slots;
+    slots = new long[2 * priorSlots.length];
+    for (long slot : priorSlots) {
+      if (slot != 0) {
+        insertSlot(slot);
+      }
     }
   }
 }

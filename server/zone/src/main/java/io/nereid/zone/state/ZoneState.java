@@ -71,6 +71,8 @@ public final class ZoneState {
   private record DigestInput(
       Hash networkId, int zone, int rulesVersion, Summary summary, Hash channels, Hash refusals) {}
 
+  private record FingerprintInput(ChainHead head, long entryCount, Hash channels, Hash refusals) {}
+
   private final Hash networkId;
   private final int zone;
   private final BooksAccumulator books;
@@ -137,9 +139,17 @@ public final class ZoneState {
     return computeDigest(rules);
   }
 
-  /** Like {@link #computeDigest}, but it detects only faults, and so needs no deferred work. */
+  /**
+   * Like {@link #computeDigest}, but it detects only faults, and needs no deferred work. The head's
+   * hash covers the books, and the rest of the summary as of the last checkpoint.
+   */
   Hash computeFingerprint() {
-    return computeDigest(rules, ExecutionRules.V2);
+    return Domain.ZONE_STATE.hash(
+        new FingerprintInput(
+            head,
+            entryCount,
+            channels.getDigest(ExecutionRules.V2),
+            refusals.getDigest(ExecutionRules.V2)));
   }
 
   /** Returns the entry that signs this state, and continues under {@code nextRules}. */
@@ -148,18 +158,15 @@ public final class ZoneState {
   }
 
   private Hash computeDigest(ExecutionRules digestRules) {
-    return computeDigest(digestRules, digestRules);
-  }
 
-  private Hash computeDigest(ExecutionRules digestRules, ExecutionRules setRules) {
     return Domain.ZONE_STATE.hash(
         new DigestInput(
             networkId,
             zone,
             digestRules.getVersion(),
             toSummary(head.withLedgerHeight(0)),
-            channels.getDigest(setRules),
-            refusals.getDigest(setRules)));
+            channels.getDigest(digestRules),
+            refusals.getDigest(digestRules)));
   }
 
   private Summary toSummary(ChainHead summaryHead) {
@@ -231,6 +238,10 @@ public final class ZoneState {
 
   void recordLoan(long time) {
     lastLoanTime = time;
+  }
+
+  Int128 getNetOutflow() {
+    return books.getNetOutflow();
   }
 
   /** Returns the part of the net debit cap that is in use. */

@@ -2,6 +2,7 @@ package io.nereid.zone.state;
 
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.BooksHasher;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.core.Address;
@@ -57,6 +58,7 @@ public final class ZoneStateMachine {
   private static final int LATE_FRACTION_DIVISOR = 16;
 
   private final ZoneState state;
+  private final BooksHasher booksHasher = new BooksHasher();
   private final int generation;
   private final long minimumWithdrawal;
   private final long blockIntervalMillis;
@@ -297,6 +299,7 @@ public final class ZoneStateMachine {
         !books.titlesTotal().isGreaterThan(root.sum()),
         "titles_total exceeds the sum of titles",
         books);
+    ZoneState.requireInvariant(books.isBalanced(), "the links do not add up", books);
     Entry checkpoint = new Entry.Checkpoint(nextEpoch.header().height(), root, books);
     epochHeader = nextEpoch;
     expectedCheckpointTime = time + blockIntervalMillis;
@@ -313,7 +316,8 @@ public final class ZoneStateMachine {
   private Block createBlock(List<Entry> entries, MerkleTree tree, long time) {
     ChainHead head = state.getHead();
     Books books = state.getBooks();
-    ZoneState.requireInvariant(books.isBalanced(), "books do not balance", books);
+    ZoneState.requireInvariant(
+        books.isBalancedAt(state.getNetOutflow()), "books do not balance", books);
 
     BlockHeader header =
         new BlockHeader(
@@ -327,7 +331,7 @@ public final class ZoneStateMachine {
             time,
             entries.size(),
             tree.getRoot(),
-            books.computeHash());
+            booksHasher.computeHash(books));
     state.closeBlock(header, entries);
     Block block = new Block(header, entries, books, tree);
     unreleasedBlocks.add(block);
