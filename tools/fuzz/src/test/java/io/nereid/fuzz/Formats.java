@@ -6,6 +6,8 @@ import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.cluster.ClusterManifest;
 import io.nereid.cluster.deploy.NetworkSpec;
 import io.nereid.node.config.NodeDirectory;
+import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.Route;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
@@ -72,6 +74,8 @@ final class Formats {
             && !type.getSimpleName().equals("DerivedCodecs")
             && (field.getType() == Codec.class || field.getType() == Topic.class)) {
           formats.add(readConstant(field));
+        } else if (isOperationConstant(field)) {
+          formats.addAll(listOperationFormats(field));
         }
       }
       if (isUnion(type) || WALLET_VALUES.contains(type.getName())) {
@@ -80,6 +84,16 @@ final class Formats {
     }
     formats.sort(Comparator.comparing(Binary::name));
     return formats;
+  }
+
+  /** Returns the operations that gateways call, by name. */
+  static Map<String, Operation<?, ?>> listOperations() {
+    Map<String, Operation<?, ?>> operations = new TreeMap<>();
+    CLASSES.stream()
+        .flatMap(type -> Stream.of(type.getDeclaredFields()))
+        .filter(Formats::isOperationConstant)
+        .forEach(field -> operations.put(getName(field), (Operation<?, ?>) readValue(field)));
+    return operations;
   }
 
   /** Returns the roots, then the codec of each record that they or an API record contain. */
@@ -162,13 +176,39 @@ final class Formats {
 
   @SuppressWarnings("unchecked")
   private static Binary readConstant(Field field) {
-    String name = getName(field.getDeclaringClass()) + "." + field.getName();
-    Type type = ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[0];
+    Type type = getTypeArgument(field, 0);
+    return readValue(field) instanceof Topic<?> topic
+        ? new Binary(getName(field), type, (Codec<Object>) topic.codec(), topic.id())
+        : new Binary(getName(field), type, (Codec<Object>) readValue(field), null);
+  }
+
+  private static boolean isOperationConstant(Field field) {
+    return Modifier.isStatic(field.getModifiers()) && field.getType() == Operation.class;
+  }
+
+  /** A result that travels as JSON has the public format. */
+  @SuppressWarnings("unchecked")
+  private static List<Binary> listOperationFormats(Field field) {
+    Operation<Object, Object> operation = (Operation<Object, Object>) readValue(field);
+    String name = getName(field);
+    Binary arguments = new Binary(name + "_ARGUMENTS", getTypeArgument(field, 0), operation.argumentCodec(), null);
+    return operation.route() != null && operation.route().renderer().equals(Route.Renderer.DOCUMENT)
+        ? List.of(arguments)
+        : List.of(arguments, new Binary(name + "_RESULT", getTypeArgument(field, 1), operation.resultCodec(), null));
+  }
+
+  private static String getName(Field field) {
+    return getName(field.getDeclaringClass()) + "." + field.getName();
+  }
+
+  private static Type getTypeArgument(Field field, int index) {
+    return ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[index];
+  }
+
+  private static Object readValue(Field field) {
     field.setAccessible(true);
     try {
-      return field.get(null) instanceof Topic<?> topic
-          ? new Binary(name, type, (Codec<Object>) topic.codec(), topic.id())
-          : new Binary(name, type, (Codec<Object>) field.get(null), null);
+      return field.get(null);
     } catch (IllegalAccessException e) {
       throw new AssertionError(e);
     }

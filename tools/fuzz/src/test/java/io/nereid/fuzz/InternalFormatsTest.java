@@ -2,6 +2,7 @@ package io.nereid.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.api.Operation;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Domain;
@@ -54,6 +55,7 @@ class InternalFormatsTest {
         }
       }
     }
+    Formats.listOperations().forEach((name, it) -> constants.add(name + " = operation " + it.id()));
     List<String> files = new ArrayList<>();
     Parsers.getParsers()
         .forEach(
@@ -83,6 +85,11 @@ class InternalFormatsTest {
                 .filter(Objects::nonNull))
         .isNotEmpty()
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void operationIdsAreUnique() {
+    assertThat(Formats.listOperations().values().stream().map(Operation::id)).isNotEmpty().doesNotHaveDuplicates();
   }
 
   private static String describeConstant(Formats.Binary format) {

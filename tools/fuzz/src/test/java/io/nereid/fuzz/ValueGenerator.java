@@ -1,5 +1,7 @@
 package io.nereid.fuzz;
 
+import io.nereid.peer.api.HistoryOperations;
+import io.nereid.peer.api.PageQuery;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
@@ -50,6 +52,12 @@ record ValueGenerator(RandomGenerator random) {
     } else if (named == SignedTransfer.class) {
       return new SignedTransfer(
           (Transfer) generateValue(Transfer.class), (Signature) generateValue(Signature.class));
+    } else if (named == HistoryOperations.PageRead.class) {
+      // Its two channels must be equal, which chance would never achieve.
+      var history = (HistoryOperations.HistoryRead) generateValue(HistoryOperations.HistoryRead.class);
+      
+      PageQuery query = new PageQuery(history.read().channel(), 1 + random.nextInt(1 << 16), 1 + random.nextInt(PageQuery.MAX_LIMIT), random.nextBoolean() ? null : "order-17");
+      return new HistoryOperations.PageRead(history, query, random.nextBoolean());
     } else if (named == NodeId.class) {
       int index = random.nextInt(NodeId.REPLICAS_PER_ZONE);
       return chooseOne(NodeId.LEDGER, NodeId.ofWatchtower(index), NodeId.ofReplica(7, index));
