@@ -1,0 +1,44 @@
+# Typed calls between gateways and nodes
+
+## The problem
+
+At 15,000 visits a second, 38d83f2c's gateways sent 3.5 peer messages a payment, and zone servers answered each one separately. A message was an HTTP request with its method, path, query and headers,
+so the leader's loop split the path, parsed the address and decoded the token from hexadecimal. Each of 48 zones had its own session and heartbeat with each of 32 gateways. A single payment travelled
+as a batch of one, which the gateway decoded, encoded again and then converted to JSON.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Keep the tunnel, and type only payments and balance reads | Two mechanisms for retries, large results and duplicates |
+| One sealed interface of all requests | Every module's routes would be in one type, and each needs its own HTTP code on both sides |
+| **An `Operation` constant with codecs and an HTTP binding** | Chosen. A node's `Service` and a gateway's `Routes` use the same parser and renderer |
+
+Rare or very large results, such as the ledger's and the title list, travel as the JSON that the node renders. Converting 43 MB on a gateway's loop would stall its payments.
+
+A gateway is not trusted, and the tunnel had made that simple: it could send only what a client could. The arguments' constructors now hold the range checks, so they run again when a node decodes them.
+
+## What a frame can save
+
+With 32 gateways and 9 groups, each of 288 links carries 104 payments and 230 reads a second. These are calculated for Poisson arrivals, not measured:
+
+| A gateway's policy | Frames a second on a link | Added to a payment |
+| --- | --- | --- |
+| One for each call | 334 | 0 |
+| Everything waits for a tick of 2 ms, as before | 243 | 1 ms |
+| **Payments leave at once, and reads wait for one or for a tick of 5 ms** | About 215 | 0 |
+| The same with 8 ms | About 185 | 0, and reads wait longer |
+
+The first guess was that a tick would remove most packets. The links are too many for that: the number of gateway processes matters more than the tick. Reads wait only above 2,000 items a second,
+so an idle network answers as fast as before.
+
+## Result
+
+One run each at full size, 30,000 visits a second offered, with other changes in between: gateways sent 0.9 messages a payment, where 38d83f2c had sent 3.5 at half the rate. The CPU time that this
+change saves by itself was not measured.
+
+## Side effects
+
+- A gateway splits a batch into single calls, so a new leader completes it. Before, the response ended and the client resubmitted the rest.
+- A subscription whose zone cannot sign waits at the group's leader, so the gateway needs no state for each zone's term.
+- A pending outcome now carries the leader's own finality label. The gateway had marked every one as unknown, since a batch has no label for each item.

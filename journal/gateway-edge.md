@@ -1,0 +1,50 @@
+# One busy loop at the edge
+
+## The problem
+
+At full size a visit cost a gateway 849 µs after the [typed calls](gateway-calls.md): 620 on the client loops, 105 on the core loop and 90 on the stream loop. Threads waited for a core as long as they ran, so each of a
+payment's hand-offs between loops also cost latency. A handshake ran as soon as its packet was read, ahead of any payment behind it in the same poll.
+
+## Measurements
+
+Gateways with different builds shared each run, behind 2 or 4 zones, on 8 cores that other builds and tests used too. The load average of the 32-core machine was 58 to 131, so every loop ran in bursts of
+scheduler time slices. **These runs do not show that the new layout is cheaper.** Each row is one run, in µs a visit without the compiler.
+
+| Visits a second each; load | Separate loops | Core loop first, handshakes on workers | Core loop first, handshakes inline | Note |
+| --- | --- | --- | --- | --- |
+| 550; 58 | 928 | 1,231 | | That build spread connections over two loops above 70% |
+| 410; 80 | Lost | 808 | 744 | Not yet compiled. With a 1 ms poll and handshakes every 5 ms: 818 |
+| 560; 131 | 485 | 579 | 500 | The first loop was preempted for most of its time, so a third went to the second |
+
+- **Two half-busy loops cost a third more than one.** The first balancer gave each active loop an equal share, and the extra cost then kept the second one active. Now each loop takes connections until it is 85% busy,
+  and the next gets only the rest. Busy time includes preemption, since a starved loop queues as a full one does.
+- **A worker for each handshake costs 60 to 80 µs**, for two wake-ups and cold caches. The loop now runs up to two handshakes itself, after the iteration's input, tasks and writes, and passes more to workers in batches.
+  A busy loop collects more in each iteration, so it offloads by itself. A payment can so wait for two handshakes, about 0.3 ms with a P-256 key.
+- Polling in ticks showed no gain here, and adds to every payment twice. It was not kept.
+
+| JVM, 810 visits a second each, load 101 | µs a visit |
+| --- | --- |
+| ZGC with less inlining, while JFR recorded | 504 |
+| **ZGC with the default inlining** | 457 |
+| Generational Shenandoah | 569 |
+
+JFR inflates the first row. An [earlier run](gateways.md#each-change-by-itself) found 5% for the inlining. ZGC's longest pause was 0.04 ms, with no allocation stall, in the one log that was read.
+
+## Not measured by themselves
+
+HTTP/1.1 responses are built as one buffer without Netty's header objects, and a handshake issues one session ticket instead of two. The sweep for timeouts had copied all connections twice a second, for 4.8% of the Java
+samples at full size, and now skips the streams. Encoding a credit in a nested buffer had been 12% of the allocated bytes.
+
+The certificate cannot be set once for a context: netty-tcnative refuses that with BoringSSL.
+
+## What remains
+
+The profile is flat: compiled Java 39%, the kernel 23%, BoringSSL 23%, the JVM 8% and libc 6%. Within Java, parsing a submission is 10% and converting results to JSON 9%.
+
+A visit had 26 packets at full size, against the 12.4 and 2 of a fast one. A kernel sends an acknowledgement of its own for every request whose answer takes over 40 ms, and Linux cannot raise that limit, so
+most of the excess probably falls only with the latency. No capture confirmed that. Keep-alives of 400,000 streams add 1.3 a visit.
+
+## The busiest merchant's stream
+
+At 5,000 credits a second it fell 27 s behind. It buffered 1,024 credits, which is 200 ms, and then read one page of 500 for each round trip of over 100 ms, so it could not catch up. Many of those pages also failed.
+It now buffers 8,192 and reads four pages at a time. This was derived from the limits, and not reproduced on one machine.
