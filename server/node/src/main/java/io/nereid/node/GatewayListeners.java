@@ -11,6 +11,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.EdgeServer;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.ServerTls;
@@ -102,7 +103,9 @@ final class GatewayListeners implements HttpListeners {
   public void listen(String bindAddress) {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
     edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
-    edge.listenForVisits(new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()));
+    edge.listenForVisits(
+        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
+        network.topology().listNames(NodeId.Role.GATEWAY).size() > 1);
     if (tls == null) {
       isWarm = true;
     } else {

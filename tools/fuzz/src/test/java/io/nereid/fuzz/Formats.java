@@ -191,10 +191,13 @@ final class Formats {
   private static List<Binary> listOperationFormats(Field field) {
     Operation<Object, Object> operation = (Operation<Object, Object>) readValue(field);
     String name = getName(field);
-    Binary arguments = new Binary(name + "_ARGUMENTS", getTypeArgument(field, 0), operation.argumentCodec(), null);
+    Binary arguments =
+        new Binary(name + "_ARGUMENTS", getTypeArgument(field, 0), operation.argumentCodec(), null);
     return operation.route() != null && operation.route().renderer().equals(Route.Renderer.DOCUMENT)
         ? List.of(arguments)
-        : List.of(arguments, new Binary(name + "_RESULT", getTypeArgument(field, 1), operation.resultCodec(), null));
+        : List.of(
+            arguments,
+            new Binary(name + "_RESULT", getTypeArgument(field, 1), operation.resultCodec(), null));
   }
 
   private static String getName(Field field) {

@@ -89,7 +89,9 @@ class InternalFormatsTest {
 
   @Test
   void operationIdsAreUnique() {
-    assertThat(Formats.listOperations().values().stream().map(Operation::id)).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(Formats.listOperations().values().stream().map(Operation::id))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
   }
 
   private static String describeConstant(Formats.Binary format) {

@@ -54,9 +54,15 @@ record ValueGenerator(RandomGenerator random) {
           (Transfer) generateValue(Transfer.class), (Signature) generateValue(Signature.class));
     } else if (named == HistoryOperations.PageRead.class) {
       // Its two channels must be equal, which chance would never achieve.
-      var history = (HistoryOperations.HistoryRead) generateValue(HistoryOperations.HistoryRead.class);
-      
-      PageQuery query = new PageQuery(history.read().channel(), 1 + random.nextInt(1 << 16), 1 + random.nextInt(PageQuery.MAX_LIMIT), random.nextBoolean() ? null : "order-17");
+      var history =
+          (HistoryOperations.HistoryRead) generateValue(HistoryOperations.HistoryRead.class);
+
+      PageQuery query =
+          new PageQuery(
+              history.read().channel(),
+              1 + random.nextInt(1 << 16),
+              1 + random.nextInt(PageQuery.MAX_LIMIT),
+              random.nextBoolean() ? null : "order-17");
       return new HistoryOperations.PageRead(history, query, random.nextBoolean());
     } else if (named == NodeId.class) {
       int index = random.nextInt(NodeId.REPLICAS_PER_ZONE);

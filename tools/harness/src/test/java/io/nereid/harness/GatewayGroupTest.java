@@ -33,8 +33,10 @@ class GatewayGroupTest {
               .withChallengeWindow(80)
               .withGateways(1));
   private final LedgerView ledger = new LedgerView(cluster);
-  private final List<Account> shoppers = List.of(new Account(cluster, 0, 100), new Account(cluster, 1, 100));
-  private final List<Account> merchants = List.of(new Account(cluster, 0, 0), new Account(cluster, 1, 0));
+  private final List<Account> shoppers =
+      List.of(new Account(cluster, 0, 100), new Account(cluster, 1, 100));
+  private final List<Account> merchants =
+      List.of(new Account(cluster, 0, 0), new Account(cluster, 1, 0));
   private final List<CreditStream> streams = merchants.stream().map(this::openStream).toList();
 
   @Test
@@ -48,7 +50,9 @@ class GatewayGroupTest {
     cluster.listWatchtowers(1).forEach(Host::resume);
     pay(1, 3);
 
-    assertThat(streams).extracting(CreditStream::listAmounts).containsExactly(List.of(2L), List.of(1L, 3L));
+    assertThat(streams)
+        .extracting(CreditStream::listAmounts)
+        .containsExactly(List.of(2L), List.of(1L, 3L));
   }
 
   @Test
@@ -61,8 +65,11 @@ class GatewayGroupTest {
     pay(1, 3);
 
     assertThat(cluster.waitForLeader(0)).isEqualTo(leader);
-    assertThat(cluster.findStatus(cluster.waitForLeader(1)).orElseThrow().generation()).isEqualTo(1);
-    assertThat(streams).extracting(CreditStream::listAmounts).containsExactly(List.of(2L), List.of(1L, 3L));
+    assertThat(cluster.findStatus(cluster.waitForLeader(1)).orElseThrow().generation())
+        .isEqualTo(1);
+    assertThat(streams)
+        .extracting(CreditStream::listAmounts)
+        .containsExactly(List.of(2L), List.of(1L, 3L));
   }
 
   /** Pays through the gateway, and waits for the credit in the merchant's stream. */
@@ -71,16 +78,23 @@ class GatewayGroupTest {
     Submission payment = shopper.sign(merchants.get(zone), amount);
     assertThat(shopper.decodeOutcome(payment, cluster.await(shopper.send(GATEWAY, payment))))
         .isInstanceOf(Outcome.Final.class);
-    simulation.runUntil(() -> streams.get(zone).listAmounts().contains(amount), Duration.ofSeconds(1));
+    simulation.runUntil(
+        () -> streams.get(zone).listAmounts().contains(amount), Duration.ofSeconds(1));
   }
 
   private void replaceKey(int zone) {
     submitOrder(zone, new OperatorOrder.RetireKey(0));
     ledger.runForBlocks(4);
     long height =
-        cluster.listWatchtowers(zone).getFirst().getMetrics().getValue("nereid_watchtower_synced_height", "zone", "" + zone);
+        cluster
+            .listWatchtowers(zone)
+            .getFirst()
+            .getMetrics()
+            .getValue("nereid_watchtower_synced_height", "zone", "" + zone);
     BlockId cut =
-        cluster.fetch(GATEWAY, HttpRequest.ofGet("/v1/zones/" + zone + "/hashes/" + height)).decodeJson(BlockId.class);
+        cluster
+            .fetch(GATEWAY, HttpRequest.ofGet("/v1/zones/" + zone + "/hashes/" + height))
+            .decodeJson(BlockId.class);
     SigningKey key = SigningKey.generate(simulation.getRandom());
     cluster.installZoneKey(zone, 1, new ReplicaKey(key, 0));
     submitOrder(zone, new OperatorOrder.RegisterKey(1, key.getPublicKey(), height, cut.hash()));
@@ -89,11 +103,14 @@ class GatewayGroupTest {
 
   private void submitOrder(int zone, OperatorOrder.Action action) {
     cluster.submitClaim(
-        new OperatorOrder(cluster.getGenesis().computeNetworkId(), zone, action).sign(cluster.getOperatorKey()));
+        new OperatorOrder(cluster.getGenesis().computeNetworkId(), zone, action)
+            .sign(cluster.getOperatorKey()));
   }
 
   private GatewayNode.Status getStatus() {
-    return cluster.fetch(GATEWAY, HttpRequest.ofGet("/v1/status")).decodeJson(GatewayNode.Status.class);
+    return cluster
+        .fetch(GATEWAY, HttpRequest.ofGet("/v1/status"))
+        .decodeJson(GatewayNode.Status.class);
   }
 
   private CreditStream openStream(Account merchant) {

@@ -90,12 +90,16 @@ public final class EdgeServer {
     firstLoop.execute(() -> firstLoop.scheduleRepeating(LoopBalancer.WINDOW, this::endWindow));
   }
 
-  /** Returns the bound address. Must be called from outside the loops. */
-  public InetSocketAddress listenForVisits(InetSocketAddress address) {
-    return api.listen(address, API_BACKLOG, shedder);
+  /**
+   * Returns the bound address. Must be called from outside the loops.
+   *
+   * @param hasAlternative whether a client that is reset can go to another gateway
+   */
+  public InetSocketAddress listenForVisits(InetSocketAddress address, boolean hasAlternative) {
+    return api.listen(address, API_BACKLOG, hasAlternative ? shedder : null);
   }
 
-  /** Like {@link #listenForVisits}. */
+  /** Returns the bound address. Must be called from outside the loops. */
   public InetSocketAddress listenForStreams(InetSocketAddress address) {
     return streams.listen(address, STREAM_BACKLOG, null);
   }
