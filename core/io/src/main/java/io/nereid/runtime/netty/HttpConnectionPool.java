@@ -2,6 +2,7 @@ package io.nereid.runtime.netty;
 
 import io.nereid.protocol.core.Backports;
 import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.http.HandshakeException;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -200,7 +201,7 @@ final class HttpConnectionPool {
                 onEstablished(connection);
               } else {
                 connectingCount--;
-                failWaitingCalls(describeFailure(handshake.cause()));
+                failWaitingCalls(new HandshakeException(describeFailure(handshake.cause())));
                 connection.close();
               }
             });

@@ -7,6 +7,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import java.io.IOException;
@@ -253,7 +254,8 @@ final class RetryingCall<T> {
 
     @Override
     public void onFailure(IOException cause) {
-      if (!isSilentFor(MIN_REPORTED_SILENCE)) {
+      // Otherwise each client that a gateway sheds would also read the ledger's head.
+      if (!isSilentFor(MIN_REPORTED_SILENCE) && !(cause instanceof HandshakeException)) {
         servers.setRefused(true);
       }
       fail(Futures.describeFailure(cause));
