@@ -16,6 +16,7 @@ import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.bench.Benchmark;
 import io.nereid.testkit.load.GeneratedWorkload;
+import io.nereid.testkit.load.LaunchWorkload;
 import io.nereid.testkit.load.ProgressPrinter;
 import io.nereid.testkit.load.Shard;
 import io.nereid.testkit.load.SurgeWorkload;
@@ -139,6 +140,20 @@ public final class BenchCommand implements Callable<Integer> {
           "Payments a second in the middle half of --seconds, from clients that obey backpressure.")
   private @Nullable Double surgeRate;
 
+  @Option(
+      names = "--history-rate",
+      paramLabel = "N",
+      description = "Cold pages of history to read a second, in the middle half of --seconds.")
+  private @Nullable Double historyRate;
+
+  @Option(
+      names = "--launch-rate",
+      paramLabel = "N",
+      description =
+          "First payments of new wallets a second, beside --rate. One float channel tops up 2.5"
+              + " times as many.")
+  private @Nullable Double launchRate;
+
   @Option(names = "--no-backoff", description = "Retry and poll without delay, to test overload.")
   private boolean noBackoff;
 
@@ -238,13 +253,7 @@ public final class BenchCommand implements Callable<Integer> {
       checkShardOptions(target);
     }
     int zoneCount = target == null ? workloadOptions.getZoneCount() : target.getZoneCount();
-    Workload workload = workloadOptions.createWorkload(zoneCount);
-    if (surgeRate != null) {
-      if (!(workload instanceof GeneratedWorkload generated)) {
-        throw new CommandException("--surge-rate excludes --trace");
-      }
-      workload = new SurgeWorkload(generated, surgeRate);
-    }
+    Workload workload = extendWorkload(workloadOptions.createWorkload(zoneCount));
     int loops = Objects.requireNonNullElse(loopCount, chooseLoopCount(zoneCount, workload));
     SubmitterOptions submitter = SubmitterOptions.DEFAULT.withFormat(api);
     return new BenchOptions(
@@ -258,9 +267,30 @@ public final class BenchCommand implements Callable<Integer> {
         startAtText == null ? null : parseStartTime(startAtText),
         (int) Ranges.require("--event-loops", loops, 1, zoneCount + 1L),
         clients == Clients.WALLETS ? workloadOptions.getShopperCount() : null,
+        historyRate,
         fault != null,
         resultsFile,
         balancesFile);
+  }
+
+  private Workload extendWorkload(Workload workload) {
+    if (surgeRate == null && historyRate == null && launchRate == null) {
+      return workload;
+    }
+    if (!(workload instanceof GeneratedWorkload generated)) {
+      throw new CommandException("--surge-rate, --history-rate and --launch-rate exclude --trace");
+    }
+    if (historyRate != null) {
+      GeneratedWorkload.requireRate("history-rate", historyRate, 1, 1_000_000);
+    }
+    if (launchRate == null) {
+      return surgeRate == null ? generated : new SurgeWorkload(generated, surgeRate);
+    }
+    if (clients != Clients.WALLETS || surgeRate != null || historyRate != null) {
+      throw new CommandException(
+          "--launch-rate needs --clients wallets, and excludes --surge-rate and --history-rate");
+    }
+    return new LaunchWorkload(generated, launchRate);
   }
 
   /**

@@ -23,6 +23,7 @@ final class ReportText {
   static String formatReport(BenchReport report) {
     ReportText text = new ReportText();
     text.addPayments(report);
+    text.addSpecialLoads(report);
     text.addStages(report);
     text.addResources(report);
     text.addChecks(report);
@@ -93,6 +94,36 @@ final class ReportText {
                           side.apply(zone).p50(),
                           side.apply(zone).p99()))
               .collect(Collectors.joining(", ")));
+    }
+  }
+
+  private void addSpecialLoads(BenchReport report) {
+    BenchReport.Overload overload = report.overload();
+    if (overload != null) {
+      Double recovery = overload.recoverySeconds();
+      addLine(
+          "Overload",
+          "%,.0f final/s during it, %s",
+          overload.goodputPerSecond(),
+          recovery == null ? "not normal by the end" : "normal " + recovery + " s after it");
+      addLatency("  admitted", overload.admittedLatencyMs());
+      addLatency("  before", overload.admittedBeforeMs());
+    }
+    BenchReport.HistoryReads flood = report.historyFlood();
+    if (flood != null) {
+      addLine(
+          "History flood",
+          "%,d pages offered, %,d served, in %,d requests",
+          flood.offered(),
+          flood.served(),
+          flood.requests());
+      addLatency("  page", flood.latencyMs());
+    }
+    BenchReport.Launch launch = report.launch();
+    if (launch != null) {
+      addLatency("Usual payment", launch.usualLatencyMs());
+      addLatency("First payment", launch.firstPaymentLatencyMs());
+      addLatency("Top-up", launch.topUpLatencyMs());
     }
   }
 

@@ -68,6 +68,27 @@ class BenchCommandIT {
   }
 
   @Test
+  void runsALaunchDayAndThenASurgeWithAFloodOfReads() throws IOException {
+    ClusterOptions options =
+        ClusterOptions.ofZones(2).withBlockInterval(Duration.ofMillis(200)).withGateways(1);
+    try (LocalCluster _ = LocalCluster.start(directory.resolve("cluster"), options)) {
+      String command =
+          "bench --json --cluster DIR/cluster/cluster.json --clients wallets --shoppers 200"
+              + " --merchants 10 --rate 10 --seconds 4 --warmup-seconds 2";
+      JsonNode launch = runCommand(command + " --launch-rate 10").readJson(0);
+      assertThat(launch.get("reasons")).isEmpty();
+      assertThat(launch.at("/launch/first_payment_latency_ms/p50").doubleValue()).isPositive();
+      assertThat(launch.at("/launch/top_up_latency_ms/p50").doubleValue()).isPositive();
+      assertThat(runCommand(command + " --launch-rate 10").err()).contains("give another --seed");
+
+      JsonNode surge = runCommand(command + " --surge-rate 30 --history-rate 20").readJson(0);
+      assertThat(surge.at("/overload/goodput_per_second").doubleValue()).isPositive();
+      assertThat(surge.at("/overload/admitted_latency_ms/p99").doubleValue()).isPositive();
+      assertThat(surge.at("/history_flood/served").longValue()).isPositive();
+    }
+  }
+
+  @Test
   void replaysATraceAndThenMergesShardsOnOneCluster() throws IOException {
     Files.writeString(
         directory.resolve("trace.csv"),
@@ -116,6 +137,8 @@ class BenchCommandIT {
   @CsvSource({
     "bench --fault flood,                    --fault is 'flood'",
     "bench --rate 0,                         rate is 0.0",
+    "bench --launch-rate 5,                  --launch-rate needs --clients wallets",
+    "bench --history-rate 0,                 history-rate is 0.0",
     "bench --shard 0/2,                      --shard needs",
     "bench --trace t.csv --warmup-seconds 1, --trace has no warm-up",
     "bench --report DIR/absent/report.json,  in a writable directory"

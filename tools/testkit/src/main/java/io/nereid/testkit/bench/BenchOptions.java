@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param loopCount the generator's event loops
  * @param firstMerchant if not null, each payment is a wallet's visit, and the accounts from this
  *     one on listen
+ * @param historyRate the cold pages a second that are read in the middle half, or null
  * @param killLeader whether to kill the busiest zone's leader halfway
  */
 public record BenchOptions(
@@ -32,6 +33,7 @@ public record BenchOptions(
     @Nullable Instant startAt,
     int loopCount,
     @Nullable Integer firstMerchant,
+    @Nullable Double historyRate,
     boolean killLeader,
     @Nullable Path resultsFile,
     @Nullable Path balancesFile) {}

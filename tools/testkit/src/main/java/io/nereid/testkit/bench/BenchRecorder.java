@@ -4,16 +4,19 @@ import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.testkit.load.LaunchWorkload;
 import io.nereid.testkit.load.LoadObserver;
 import io.nereid.testkit.load.Payment;
 import io.nereid.testkit.load.PaymentResult;
 import io.nereid.testkit.load.ProgressPrinter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,8 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   private final LongAdder sentCount = new LongAdder();
   private final Map<String, LongAdder> retryCauses = new ConcurrentHashMap<>();
   private @Nullable WalletRecorder wallets;
+  private LaunchWorkload.@Nullable Accounts launch;
+  private long quarterNanos;
   private long finalCount;
   private long signedCount;
   private volatile boolean loadStarted;
@@ -88,13 +93,37 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
       wallets.recordResult(result);
     } else if (isMeasured) {
       recordResult(result);
+      if (result.status() == PaymentResult.Status.FINAL) {
+        recordAdmitted(result.payment(), result.latencyNanos());
+      }
     }
   }
 
   /** From now on, a payment to a merchant is complete only once that merchant has verified it. */
-  WalletRecorder recordWallets(int firstMerchant) {
-    wallets = new WalletRecorder(firstMerchant, this);
+  WalletRecorder recordWallets(IntPredicate isMerchant) {
+    wallets = new WalletRecorder(isMerchant, this);
     return wallets;
+  }
+
+  /**
+   * From now on, it tells the payments around an overload in the middle of {@code duration} apart.
+   */
+  void recordOverload(Duration duration) {
+    quarterNanos = duration.toNanos() / 4;
+  }
+
+  void recordLaunch(LaunchWorkload.@Nullable Accounts accounts) {
+    launch = accounts;
+  }
+
+  void recordAdmitted(Payment payment, long latencyNanos) {
+    if (payment.offsetNanos() < 3 * quarterNanos) {
+      tally.recordLatency(
+          payment.offsetNanos() < quarterNanos
+              ? Tally.Series.ADMITTED_BEFORE
+              : Tally.Series.ADMITTED_DURING,
+          latencyNanos);
+    }
   }
 
   /** Returns the measured payments that their payers know to be final. */
@@ -104,6 +133,14 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
 
   void recordResult(PaymentResult result) {
     tally.recordResult(result);
+    if (launch != null) {
+      int sender = result.payment().sender();
+      Tally.Series series =
+          sender == launch.floatAccount() ? Tally.Series.TOP_UP : Tally.Series.USUAL;
+      tally.recordLatency(
+          launch.isNewWallet(sender) ? Tally.Series.FIRST_PAYMENT : series,
+          Tally.getCountedNanos(result));
+    }
     if (results != null) {
       results.recordResult(result);
     }

@@ -47,6 +47,9 @@ public record BenchReport(
     @Nullable Percentiles historyReadLatencyMs,
     @Nullable HotMerchant hotMerchant,
     List<Stage> stages,
+    @Nullable Overload overload,
+    @Nullable HistoryReads historyFlood,
+    @Nullable Launch launch,
     @Nullable Double serverCpuUsPerPayment,
     double generatorCpuUsPerPayment,
     @Nullable Double diskWriteBytesPerPayment,
@@ -88,6 +91,29 @@ public record BenchReport(
   public record Stage(
       String name, long count, double p50Ms, double p99Ms, double meanMs, double slowestMeanMs) {}
 
+  /**
+   * The payments around a surge or a flood of reads.
+   *
+   * @param admittedBeforeMs like {@code admittedLatencyMs}, before the overload
+   * @param admittedLatencyMs of the final payments that were due during it. With wallets, it runs
+   *     from the request that was admitted to the payer's verified receipt
+   * @param recoverySeconds null if the latency is not normal again by the end of the run
+   */
+  public record Overload(
+      double goodputPerSecond,
+      @Nullable Percentiles admittedBeforeMs,
+      @Nullable Percentiles admittedLatencyMs,
+      @Nullable Double recoverySeconds) {}
+
+  /** The reads of a flood. One that was not served counts as its 5 s timeout. */
+  public record HistoryReads(long offered, long served, long requests, Percentiles latencyMs) {}
+
+  /** The latencies of a launch day's three kinds of payments. */
+  public record Launch(
+      @Nullable Percentiles usualLatencyMs,
+      @Nullable Percentiles firstPaymentLatencyMs,
+      @Nullable Percentiles topUpLatencyMs) {}
+
   /** The latencies of the payments from a zone's channels, and of those to them. */
   public record Zone(int zone, Percentiles sentLatencyMs, Percentiles receivedLatencyMs) {}
 
@@ -102,6 +128,8 @@ public record BenchReport(
       @Nullable Double hotRate,
       @Nullable Double hotSendRate,
       @Nullable Double surgeRate,
+      @Nullable Double historyRate,
+      @Nullable Double launchRate,
       @Nullable Double skew,
       double seconds,
       double warmupSeconds,
@@ -112,7 +140,12 @@ public record BenchReport(
       int gateways,
       String api,
       boolean backoff,
-      int shardCount) {}
+      int shardCount) {
+    /** Returns whether the middle half of the measured interval has a surge or a flood. */
+    boolean hasOverload() {
+      return surgeRate != null || historyRate != null;
+    }
+  }
 
   /** The audit proofs that were requested, once a second. Ages are those of the cuts. */
   public record Audit(
@@ -200,6 +233,14 @@ public record BenchReport(
                 tally.computeLatency(Tally.Series.HOT_PAYER),
                 tally.computeLatency(Tally.Series.HOT_PAYEE)),
         tally.stages.summarize(),
+        details.settings.hasOverload() ? summarizeOverload(tally, details.settings.seconds) : null,
+        summarizeFlood(tally),
+        details.settings.launchRate == null
+            ? null
+            : new Launch(
+                tally.computeLatency(Tally.Series.USUAL),
+                tally.computeLatency(Tally.Series.FIRST_PAYMENT),
+                tally.computeLatency(Tally.Series.TOP_UP)),
         sumRoles(servers, RoleUsage::cpuUsPerPayment),
         round(generatorSeconds * 1e6 / Math.max(1, tally.getCount(PaymentResult.Status.FINAL))),
         sumRoles(servers, RoleUsage::diskWriteBytesPerPayment),
@@ -218,6 +259,26 @@ public record BenchReport(
         tally.computeZones(),
         tally.computeTimeline(),
         details.shardState);
+  }
+
+  private static Overload summarizeOverload(Tally tally, double seconds) {
+    List<Second> timeline = tally.computeTimeline();
+    return new Overload(
+        Recovery.computeGoodput(timeline, seconds),
+        tally.computeLatency(Tally.Series.ADMITTED_BEFORE),
+        tally.computeLatency(Tally.Series.ADMITTED_DURING),
+        Recovery.computeRecoverySeconds(timeline, seconds));
+  }
+
+  private static @Nullable HistoryReads summarizeFlood(Tally tally) {
+    Percentiles latency = tally.computeLatency(Tally.Series.FLOOD_READ);
+    return latency == null
+        ? null
+        : new HistoryReads(
+            tally.getCount(Tally.Counter.FLOOD_READS),
+            tally.getCount(Tally.Counter.FLOOD_PAGES),
+            tally.getCount(Tally.Counter.FLOOD_REQUESTS),
+            latency);
   }
 
   private static @Nullable Double sumRoles(

@@ -8,6 +8,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.GeneratedWorkload;
+import io.nereid.testkit.load.LaunchWorkload;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadRuntime;
 import io.nereid.testkit.load.ProgressPrinter;
@@ -56,6 +57,10 @@ public final class Benchmark {
             Objects.requireNonNullElse(settings.shoppers(), -1),
             results,
             progress);
+    recorder.recordLaunch(workload.getLaunchAccounts());
+    if (settings.hasOverload()) {
+      recorder.recordOverload(workload.getDuration());
+    }
   }
 
   /** What the measured interval yields. */
@@ -175,6 +180,7 @@ public final class Benchmark {
         options.shard().index() == 0
             ? new AuditPoller(runtime.startClient("audit"), recorder.violations)
             : null;
+    HistoryFlood flood = createFlood(runtime, engine);
     Duration leadTime = wallets == null ? Duration.ZERO : WalletVisits.LEAD_TIME;
     long startTime =
         System.nanoTime() + computeStartDelay().plus(leadTime).plus(workload.getWarmUp()).toNanos();
@@ -187,6 +193,11 @@ public final class Benchmark {
                     ? engine.offerLoad(startTime, LoadEngine.PAYMENT_TIMEOUT)
                     : engine.offerVisits(wallets.visits(), startTime, LoadEngine.PAYMENT_TIMEOUT));
 
+    long quarterNanos = workload.getDuration().toNanos() / 4;
+    CompletableFuture<Void> reads =
+        flood == null
+            ? CompletableFuture.completedFuture(null)
+            : flood.start(startTime + quarterNanos, startTime + 3 * quarterNanos);
     runtime.waitUntil(load, startTime - workload.getWarmUp().toNanos());
     if (auditPoller != null) {
       auditPoller.start(startTime);
@@ -201,6 +212,10 @@ public final class Benchmark {
     superviseLoad(runtime, load, monitor, startTime + Long.MAX_VALUE / 2);
 
     ExpectedAccounts expected = runtime.await(load);
+    runtime.await(reads);
+    if (flood != null) {
+      flood.addTo(recorder.tally);
+    }
     double cpuNanos = (double) getOwnCpuTime(wallets).minus(initialCpuTime).toNanos();
     BenchReport.Generator generator =
         new BenchReport.Generator(
@@ -223,6 +238,18 @@ public final class Benchmark {
         monitor == null ? null : monitor.stop(),
         auditPoller == null ? null : runtime.await(auditPoller.stop()),
         generator);
+  }
+
+  private @Nullable HistoryFlood createFlood(LoadRuntime runtime, LoadEngine engine) {
+    return options.historyRate() == null
+        ? null
+        : new HistoryFlood(
+            runtime.startClient("history", Runtime.getRuntime().availableProcessors()),
+            target.config(),
+            engine,
+            options.shard(),
+            settings,
+            recorder.violations);
   }
 
   private ServerMonitor startMonitor(LoadRuntime runtime) throws IOException {
@@ -283,7 +310,8 @@ public final class Benchmark {
 
   private BenchReport.Settings describeSettings() {
     SurgeWorkload surge = workload instanceof SurgeWorkload value ? value : null;
-    Workload base = surge == null ? workload : surge.getBase();
+    LaunchWorkload launch = workload instanceof LaunchWorkload value ? value : null;
+    Workload base = surge != null ? surge.getBase() : launch != null ? launch.getBase() : workload;
     GeneratedWorkload generated = base instanceof GeneratedWorkload value ? value : null;
     Topology topology = target.config().topology();
     return new BenchReport.Settings(
@@ -296,6 +324,8 @@ public final class Benchmark {
         generated == null ? null : generated.hotRate(),
         generated == null ? null : generated.hotSendRate(),
         surge == null ? null : surge.getSurgeRate(),
+        options.historyRate(),
+        launch == null ? null : launch.getLaunchRate(),
         generated == null ? null : generated.skew(),
         workload.getDuration().toNanos() / 1e9,
         workload.getWarmUp().toNanos() / 1e9,

@@ -27,6 +27,7 @@ public final class Tally {
       List<Long> finalCountBySecond,
       List<String> latencyHistogramBySecond,
       Map<Series, String> seriesHistograms,
+      Map<Counter, Long> counts,
       List<String> zoneHistograms,
       StageTally.Encoded stages) {}
 
@@ -38,7 +39,23 @@ public final class Tally {
     HOT_PAYER,
     HOT_PAYEE,
     BALANCE_READ,
-    HISTORY_READ
+    HISTORY_READ,
+    FLOOD_READ,
+    /** The admitted payments of the first quarter of the measured interval. */
+    ADMITTED_BEFORE,
+    /** Those of its middle half, in which a surge or a flood lies. */
+    ADMITTED_DURING,
+    /** With a launch, the payments of the base workload. */
+    USUAL,
+    TOP_UP,
+    FIRST_PAYMENT
+  }
+
+  /** The counts that only some runs have. */
+  public enum Counter {
+    FLOOD_READS,
+    FLOOD_PAGES,
+    FLOOD_REQUESTS
   }
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -54,6 +71,7 @@ public final class Tally {
   private final Histogram latency = Histograms.create();
   private final List<Second> seconds = new ArrayList<>();
   private final Map<Series, Histogram> series = new EnumMap<>(Series.class);
+  private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final int zoneCount;
   private final int hotAccount;
 
@@ -121,6 +139,14 @@ public final class Tally {
 
   void addLatencies(Series name, Histogram histogram) {
     getSeries(name).add(histogram);
+  }
+
+  void addCount(Counter name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  long getCount(Counter name) {
+    return counts.getOrDefault(name, 0L);
   }
 
   /** Counts a final payment as a miss. */
@@ -203,6 +229,7 @@ public final class Tally {
         seconds.stream().map(second -> second.finalCount).toList(),
         seconds.stream().map(second -> Histograms.encode(second.latency)).toList(),
         seriesHistograms,
+        counts,
         zoneLatencies.stream().map(Histograms::encode).toList(),
         stages.encode());
   }
@@ -219,6 +246,7 @@ public final class Tally {
     for (int index = 0; index < zoneLatencies.size(); index++) {
       zoneLatencies.get(index).add(Histograms.decode(shard.zoneHistograms.get(index)));
     }
+    shard.counts.forEach(this::addCount);
     stages.add(shard.stages);
     for (int index = 0; index < shard.finalCountBySecond.size(); index++) {
       Second second = getSecond(index);

@@ -1,6 +1,7 @@
 package io.nereid.testkit.bench;
 
 import io.nereid.testkit.bench.merchants.Merchants;
+import io.nereid.testkit.load.LaunchWorkload;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadObserver;
 import io.nereid.testkit.load.LoadRuntime;
@@ -28,11 +29,13 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
     if (options.shard().count() > 1) {
       clock.followLedger(runtime.startClient("clock"));
     }
+    LaunchWorkload.Accounts launch = options.workload().getLaunchAccounts();
+    int merchantsEnd =
+        launch == null ? options.workload().getAccountCount() : launch.floatAccount();
     int[] accounts =
-        IntStream.range(firstMerchant, options.workload().getAccountCount())
-            .filter(options.shard()::ownsAccount)
-            .toArray();
-    WalletRecorder recorder = benchRecorder.recordWallets(firstMerchant);
+        IntStream.range(firstMerchant, merchantsEnd).filter(options.shard()::ownsAccount).toArray();
+    WalletRecorder recorder =
+        benchRecorder.recordWallets(account -> account >= firstMerchant && account < merchantsEnd);
     Merchants merchants = new Merchants(clock, recorder);
     try {
       merchants.start(target.config(), engine, accounts);

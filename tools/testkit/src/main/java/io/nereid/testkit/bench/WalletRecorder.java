@@ -9,6 +9,7 @@ import io.nereid.testkit.load.VisitTiming;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -21,7 +22,7 @@ import org.HdrHistogram.Histogram;
 final class WalletRecorder implements VisitObserver, Merchants.Listener {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  private final int firstMerchant;
+  private final IntPredicate isMerchant;
   private final BenchRecorder recorder;
 
   /** Owned by the engine's loop until the load has ended. */
@@ -34,15 +35,15 @@ final class WalletRecorder implements VisitObserver, Merchants.Listener {
   private final Histogram historyReads = new ConcurrentHistogram(3);
   private volatile long lastVerifiedTime;
 
-  WalletRecorder(int firstMerchant, BenchRecorder recorder) {
-    this.firstMerchant = firstMerchant;
+  WalletRecorder(IntPredicate isMerchant, BenchRecorder recorder) {
+    this.isMerchant = isMerchant;
     this.recorder = recorder;
   }
 
   /** Records a measured payment, or defers it until its merchant's latency is known. */
   void recordResult(PaymentResult result) {
     Payment payment = result.payment();
-    if (result.status() == PaymentResult.Status.FINAL && payment.recipient() >= firstMerchant) {
+    if (result.status() == PaymentResult.Status.FINAL && isMerchant.test(payment.recipient())) {
       payerLog.add(payment, result.latencyNanos());
       return;
     }
@@ -79,7 +80,8 @@ final class WalletRecorder implements VisitObserver, Merchants.Listener {
   }
 
   @Override
-  public void onReceipt(VisitTiming timing) {
+  public void onReceipt(Payment payment, VisitTiming timing) {
+    recorder.recordAdmitted(payment, timing.exchangeNanos() + timing.verificationNanos());
     Histograms.recordNanos(recorder.lateness, timing.latenessNanos());
     recorder.tally.stages.recordReceipt(timing);
   }

@@ -22,17 +22,19 @@ public final class AccountKeys {
   private final Hash secret;
   private final long seed;
   private final int zoneCount;
+  private final Workload workload;
   private final int accountCount;
   private final Shard shard;
   private final long[] publicKeys;
   private final int firstCachedAccount;
   private final @Nullable SigningKey[] cachedKeys;
 
-  AccountKeys(SigningKey treasuryKey, long seed, int zoneCount, int accountCount, Shard shard) {
+  AccountKeys(SigningKey treasuryKey, long seed, int zoneCount, Workload workload, Shard shard) {
     this.secret = treasuryKey.getSeed();
     this.seed = seed;
     this.zoneCount = zoneCount;
-    this.accountCount = accountCount;
+    this.workload = workload;
+    this.accountCount = workload.getAccountCount();
     this.shard = shard;
     this.publicKeys = new long[getSize() * KEY_WORDS];
     // The highest indexes send the most: they are the merchants and the treasury channels.
@@ -70,22 +72,31 @@ public final class AccountKeys {
     if (cached != null) {
       return cached;
     }
+    LaunchWorkload.Accounts launch = workload.getLaunchAccounts();
+    if (launch != null && account < accountCount && launch.isNewWallet(account)) {
+      return new SigningKey(deriveSeed(seed * 31 + launch.keySeed(), account), getZone(account));
+    }
     // Each shard has its own treasury channels, since a channel has one writer.
     long identity =
         account < accountCount
             ? account
             : -1L - getZone(account) - (long) shard.index() * Genesis.MAX_ZONES;
-    return new SigningKey(
-        Domain.SALT.hashWith(out -> secret.writeTo(out).writeLong(seed).writeLong(identity)));
+    return new SigningKey(deriveSeed(seed, identity));
+  }
+
+  private Hash deriveSeed(long selector, long identity) {
+    return Domain.SALT.hashWith(out -> secret.writeTo(out).writeLong(selector).writeLong(identity));
   }
 
   /**
-   * Of the accounts {@code from} up to {@code to}, derives the shard's own and those from {@code
-   * firstRecipient} on. No other has an address. Threads may derive disjoint ranges.
+   * Of the accounts {@code from} up to {@code to}, derives the shard's own and those that they may
+   * pay. No other has an address. Threads may derive disjoint ranges.
    */
-  void derivePublicKeys(int from, int to, int firstRecipient) {
+  void derivePublicKeys(int from, int to) {
     for (int account = from; account < to; account++) {
-      if (account < firstRecipient && !shard.ownsAccount(account)) {
+      if (account < accountCount
+          && !shard.ownsAccount(account)
+          && !workload.mayPay(shard, account)) {
         continue;
       }
       SigningKey key = getSigningKey(account);

@@ -58,8 +58,8 @@ public record GeneratedWorkload(
   }
 
   @Override
-  public int getFirstRecipient() {
-    return hotSendRate > 0 ? 0 : shoppers;
+  public boolean mayPay(Shard shard, int account) {
+    return account >= shoppers || (hotSendRate > 0 && shard.ownsAccount(shoppers));
   }
 
   /** Raises the default balance if the account could run out of money otherwise. */
@@ -113,10 +113,10 @@ public record GeneratedWorkload(
         .filter(payment -> shard.ownsAccount(payment.sender()));
   }
 
-  static void requireRate(String name, double value, double min, double max) {
+  public static void requireRate(String name, double value, double min, double max) {
     if (!(value >= min && value <= max)) {
       throw new IllegalArgumentException(
-          name + " is " + value + ", expected " + min + " to " + max + " payments per second");
+          name + " is " + value + ", expected " + min + " to " + max + " a second");
     }
   }
 

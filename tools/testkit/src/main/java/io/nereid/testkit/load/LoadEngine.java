@@ -41,8 +41,7 @@ public final class LoadEngine {
       long seed,
       LoadObserver observer) {
     int zoneCount = submitters.getFirst().getNetwork().getGenesis().zones().size();
-    AccountKeys keys =
-        new AccountKeys(treasuryKey, seed, zoneCount, workload.getAccountCount(), shard);
+    AccountKeys keys = new AccountKeys(treasuryKey, seed, zoneCount, workload, shard);
     this.context = new LoadContext(submitters, keys, new AccountTable(keys.getSize()), observer);
     this.workload = workload;
     this.shard = shard;
@@ -61,7 +60,6 @@ public final class LoadEngine {
   public CompletableFuture<Void> deriveKeys() {
     EventLoop loop = context.getLoop();
     int size = context.keys().getSize();
-    int firstRecipient = shard.count() == 1 ? 0 : workload.getFirstRecipient();
     return ChunkedJob.run(
         loop,
         size,
@@ -69,7 +67,7 @@ public final class LoadEngine {
           CompletableFuture<Void> derived = new CompletableFuture<>();
           loop.compute(
               () -> {
-                context.keys().derivePublicKeys(from, to, firstRecipient);
+                context.keys().derivePublicKeys(from, to);
                 return true;
               },
               _ -> derived.complete(null));
@@ -90,7 +88,7 @@ public final class LoadEngine {
         .readAccounts(
             count,
             shard::getAccount,
-            (view, account) -> context.accounts().storeView(account, view),
+            this::storeInitialView,
             completed -> context.observer().onProgress(Phase.READING_ACCOUNTS, completed, count))
         .thenCompose(_ -> new Funding(context, workload, shard, keepsBalances).run(treasuryKey));
   }
@@ -108,7 +106,8 @@ public final class LoadEngine {
   /** Like {@link #offerLoad}, with each payment as one of {@code visits}. */
   public CompletableFuture<ExpectedAccounts> offerVisits(
       WalletVisits visits, long startTime, Duration drainTimeout) {
-    return offerLoad(visits::createPath, startTime, drainTimeout);
+    return offerLoad(
+        (_, receiver) -> visits.createPath(context, workload, receiver), startTime, drainTimeout);
   }
 
   private CompletableFuture<ExpectedAccounts> offerLoad(
@@ -143,6 +142,16 @@ public final class LoadEngine {
             },
             completed -> observer.onProgress(Phase.CHECKING_BALANCES, completed, balances.length))
         .thenApply(_ -> balances);
+  }
+
+  private void storeInitialView(ChannelView view, int account) {
+    LaunchWorkload.Accounts launch = workload.getLaunchAccounts();
+    if (launch != null && launch.isNewWallet(account) && view.creditSequence() > 0) {
+      throw new IllegalArgumentException(
+          "an earlier run has used the new wallets of seed %d; give another --seed"
+              .formatted(launch.keySeed()));
+    }
+    context.accounts().storeView(account, view);
   }
 
   private void checkStateHash(int account, ChannelView view) {

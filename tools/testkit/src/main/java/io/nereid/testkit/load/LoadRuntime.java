@@ -61,7 +61,12 @@ public final class LoadRuntime implements AutoCloseable {
 
   /** Returns a client on a new loop, for work that must not delay the load. */
   public NetworkClient startClient(String name) {
-    return startSubmitter(name, 1, SubmitterOptions.DEFAULT, SubmitterObserver.NONE).getNetwork();
+    return startClient(name, 1);
+  }
+
+  public NetworkClient startClient(String name, int workerCount) {
+    return startSubmitter(name, workerCount, SubmitterOptions.DEFAULT, SubmitterObserver.NONE)
+        .getNetwork();
   }
 
   /** Fails every wait, as the failure of a loop does. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Turns payments into each sender's chain of pipelined transfers, and keeps the {@link
  * AccountTable} in step with the verified outcomes. Owned by the event loop.
  */
-final class PaymentDriver {
+final class PaymentDriver implements SubmissionPath.Receiver {
   /** Bounds memory when the cluster is slower than the load. Further payments are misses. */
   private static final int MAX_OUTSTANDING = 500_000;
 
@@ -59,6 +59,7 @@ final class PaymentDriver {
   private final SplittableRandom saltSource;
   private final Map<Integer, Sender> senders = new LinkedHashMap<>();
   private final Set<Attempt> debitedAttempts = new LinkedHashSet<>();
+  private final Set<Payment> walletPayments = new LinkedHashSet<>();
 
   /** By recipient, the amounts of trace rows that a sequential replay pays but this run did not. */
   private final Map<Integer, Long> missedIncome = new HashMap<>();
@@ -80,7 +81,7 @@ final class PaymentDriver {
     this.startTime = startTime;
     this.blockTimes = new long[context.getZoneCount()];
     this.resultListener = resultListener;
-    this.path = pathFactory.create(context, this::handleOutcome);
+    this.path = pathFactory.create(context, this);
     this.saltSource = new SplittableRandom(loop.getRandom().nextLong());
   }
 
@@ -109,6 +110,10 @@ final class PaymentDriver {
     context.observer().onOffered(payment, getAgeNanos(payment));
     if (++outstandingCount > MAX_OUTSTANDING || path.isDropped(payment)) {
       finish(payment, Status.ABANDONED, "generator_backlog", null);
+      return;
+    }
+    if (path.sendByWallet(payment)) {
+      walletPayments.add(payment);
       return;
     }
     senders.computeIfAbsent(payment.sender(), _ -> new Sender()).unsigned.add(payment);
@@ -141,6 +146,12 @@ final class PaymentDriver {
       path.cancel(attempt);
       finish(payment, Status.UNKNOWN, debited ? "pending" : "timeout", null);
     }
+    for (Payment payment : walletPayments) {
+      unknown.add(
+          new UnknownPayment(payment.sender(), payment.recipient(), payment.amount(), false));
+      finish(payment, Status.UNKNOWN, "timeout", null);
+    }
+    walletPayments.clear();
     unsigned.forEach(payment -> finish(payment, Status.ABANDONED, "timeout", null));
     return unknown;
   }
@@ -218,7 +229,35 @@ final class PaymentDriver {
     blockTimes[zone] = Math.max(blockTimes[zone], inclusion.header().time());
   }
 
-  private void handleOutcome(Attempt attempt, Outcome outcome) {
+  @Override
+  public void onUnsigned(Attempt attempt) {
+    if (attempt.state != Attempt.State.CLOSED) {
+      abandon(attempt, "backpressure", null);
+      advanceSender(attempt.payment.sender());
+    }
+  }
+
+  @Override
+  public void onWalletReceipt(Payment payment, Receipt receipt, long ageNanos) {
+    if (walletPayments.remove(payment)) {
+      Transfer terms = receipt.terms();
+      Int128 debitTotal = Int128.of(accounts.getDebitTotal(payment.sender()) + payment.amount());
+      accounts.storeHead(payment.sender(), terms.sequence(), terms.nextStateHash(), debitTotal);
+      accounts.addCredit(payment.recipient(), payment.amount());
+      finish(
+          payment, Status.FINAL, "", new Outcome.Final(receipt), getAgeNanos(payment) - ageNanos);
+    }
+  }
+
+  @Override
+  public void onWalletAbandonment(Payment payment, String reason) {
+    if (walletPayments.remove(payment)) {
+      finish(payment, Status.ABANDONED, reason, null);
+    }
+  }
+
+  @Override
+  public void accept(Attempt attempt, Outcome outcome) {
     if (attempt.state == Attempt.State.CLOSED) {
       return;
     }
@@ -289,7 +328,7 @@ final class PaymentDriver {
         attempt.opening.totals().debitTotal());
   }
 
-  private void abandon(Attempt attempt, String reason, Outcome outcome) {
+  private void abandon(Attempt attempt, String reason, @Nullable Outcome outcome) {
     if (attempt.state == Attempt.State.DEBITED) {
       reportViolation(attempt, "was abandoned with " + reason + " after its zone had signed it");
     } else {

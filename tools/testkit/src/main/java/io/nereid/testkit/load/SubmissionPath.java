@@ -1,13 +1,26 @@
 package io.nereid.testkit.load;
 
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.evidence.Receipt;
 import java.util.function.BiConsumer;
 
 /** How a {@link PaymentDriver}'s transfers are signed and sent. Owned by the engine's loop. */
 interface SubmissionPath {
-  /** Creates a path that passes each outcome, a pending one too, to {@code receiver}. */
+  /** Accepts each outcome of an attempt, a pending one too. */
+  interface Receiver extends BiConsumer<Attempt, Outcome> {
+    /** Reports that {@code attempt} will never be signed, since its shopper has left. */
+    void onUnsigned(Attempt attempt);
+
+    /** Reports the receipt of {@link #sendByWallet}, which was verified {@code ageNanos} ago. */
+    void onWalletReceipt(Payment payment, Receipt receipt, long ageNanos);
+
+    /** Reports that {@link #sendByWallet} has not paid, and never will. */
+    void onWalletAbandonment(Payment payment, String reason);
+  }
+
+  /** Creates a path that reports to {@code receiver}. */
   interface Factory {
-    SubmissionPath create(LoadContext context, BiConsumer<Attempt, Outcome> receiver);
+    SubmissionPath create(LoadContext context, Receiver receiver);
   }
 
   /** Returns how long before its scheduled send a payment is passed to {@link #prepare}. */
@@ -41,6 +54,14 @@ interface SubmissionPath {
   }
 
   void send(Attempt attempt);
+
+  /**
+   * Returns true if a wallet now makes {@code payment} with a transfer of its own. Its sender has
+   * no other payment.
+   */
+  default boolean sendByWallet(Payment payment) {
+    return false;
+  }
 
   /** Stops the retries of {@code attempt}, which is closed. */
   void cancel(Attempt attempt);

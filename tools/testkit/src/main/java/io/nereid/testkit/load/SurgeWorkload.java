@@ -68,8 +68,8 @@ public final class SurgeWorkload implements Workload {
   }
 
   @Override
-  public int getFirstRecipient() {
-    return base.getFirstRecipient();
+  public boolean mayPay(Shard shard, int account) {
+    return base.mayPay(shard, account);
   }
 
   @Override

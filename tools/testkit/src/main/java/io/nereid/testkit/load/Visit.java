@@ -1,5 +1,6 @@
 package io.nereid.testkit.load;
 
+import io.nereid.client.rpc.Backoff;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Futures;
@@ -13,7 +14,6 @@ import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.InlineLoop;
-import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
 import java.util.Objects;
@@ -31,36 +31,14 @@ final class Visit {
   private static final int VISITS_PER_HISTORY_READ = 5;
   private static final int HISTORY_LENGTH = 10;
   private static final Duration TIMEOUT = LoadEngine.PAYMENT_TIMEOUT;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(2);
 
-  /**
-   * A start waits for the next multiple of this, so that handshakes run back to back on warm
-   * caches.
-   */
-  private static final long START_TICK_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** Receives a visit's events, on its loop. */
-  interface Listener {
-    /** {@code timing} is null unless the outcome, verified at {@code time}, is final. */
-    void onOutcome(Attempt attempt, Outcome outcome, long time, @Nullable VisitTiming timing);
-
-    void onViolation(String description);
-
-    void onClose();
-  }
-
-  /** What the visits of one loop share. */
-  record Context(
-      SharedLoop loop,
-      ClientConfig config,
-      Supplier<NettyHttpClient> clientFactory,
-      AccountKeys keys,
-      VisitObserver observer,
-      Listener listener) {}
+  /** For what the SDK does not retry itself: its timeout, and a transfer that is out of order. */
+  private static final Backoff BACKOFF = new Backoff(50, 2_000);
 
   private record Session(NetworkClient network, SigningKey key, ChannelReader reader) {}
 
-  private final Context context;
+  private final VisitContext context;
   private final Payment payment;
   private final long sendTime;
   private final NettyHttpClient http;
@@ -69,26 +47,24 @@ final class Visit {
   private @Nullable Session session;
   private @Nullable Attempt currentAttempt;
   private boolean isFinished;
+  private int retryCount;
 
   /** The last state of the channel that its zone is known to have signed. */
   private long signedSequence;
 
   /** May be called on any thread. {@code sendTime} is the scheduled send's {@code nanoTime}. */
-  Visit(Context context, Payment payment, long sendTime, long knownSequence) {
+  Visit(VisitContext context, Payment payment, long sendTime, long knownSequence) {
     this.context = context;
     this.payment = payment;
     this.sendTime = sendTime;
     this.signedSequence = knownSequence;
-    this.http = context.clientFactory.get();
-    this.tracer = new VisitTracer(context.loop, http, context.observer);
+    this.http = context.clientFactory().get();
+    this.tracer = new VisitTracer(context.loop(), http, context.observer());
   }
 
   /** Connects and reads the channel, {@link WalletVisits#LEAD_TIME} before the scheduled send. */
   void start() {
-    long startTime = sendTime - WalletVisits.LEAD_TIME.toNanos();
-    runAt(
-        Math.ceilDiv(startTime, START_TICK_NANOS) * START_TICK_NANOS,
-        () -> context.loop.executeWhenIdle(this::connect));
+    context.scheduleStart(sendTime, this::connect);
   }
 
   private void connect() {
@@ -97,20 +73,11 @@ final class Visit {
     }
     NetworkClient network =
         new NetworkClient(
-            new ClientLoop(), tracer, context.config.genesis(), context.config.topology());
-    SigningKey key = context.keys.getSigningKey(payment.sender());
-    ReadCredentials owner = ReadCredentials.ofOwner(context.keys.getZone(payment.sender()), key);
+            new ClientLoop(), tracer, context.config().genesis(), context.config().topology());
+    SigningKey key = context.keys().getSigningKey(payment.sender());
+    ReadCredentials owner = ReadCredentials.ofOwner(context.keys().getZone(payment.sender()), key);
     session = new Session(network, key, network.createReader(owner));
     startFirstRead();
-  }
-
-  private void runAt(long time, Runnable task) {
-    long delayNanos = time - context.loop.nanoTime();
-    if (delayNanos > 0) {
-      context.loop.schedule(Duration.ofNanos(delayNanos), task);
-    } else {
-      task.run();
-    }
   }
 
   private void startFirstRead() {
@@ -118,12 +85,12 @@ final class Visit {
       return;
     }
     Futures.observe(
-        context.loop,
+        context.loop(),
         readChannel(),
         _ -> firstRead.complete(null),
         failure -> {
           reportIfInvalid(failure);
-          context.loop.schedule(RETRY_DELAY, this::startFirstRead);
+          scheduleRetry(this::startFirstRead);
         });
   }
 
@@ -132,13 +99,28 @@ final class Visit {
    * submits it until it is decided.
    */
   void pay(Attempt attempt) {
+    if (isFinished) {
+      // The shopper left while the engine replaced the first attempt.
+      context.listener().onUnsigned(attempt);
+      return;
+    }
     currentAttempt = attempt;
-    runAt(
+    context.runAt(
         sendTime,
         () -> {
           tracer.recordDue();
-          Futures.observe(context.loop, firstRead, _ -> sign(attempt), _ -> {});
+          Futures.observe(context.loop(), firstRead, _ -> sign(attempt), _ -> {});
+          if (context.obeysBackpressure() && !firstRead.isDone()) {
+            context.runAt(sendTime + BACKPRESSURE_TIMEOUT.toNanos(), () -> leaveIfUnread(attempt));
+          }
         });
+  }
+
+  private void leaveIfUnread(Attempt attempt) {
+    if (currentAttempt == attempt && !firstRead.isDone()) {
+      context.listener().onUnsigned(attempt);
+      finish();
+    }
   }
 
   private void sign(Attempt attempt) {
@@ -170,7 +152,7 @@ final class Visit {
                         ? measureRead(VisitObserver.Read.HISTORY, () -> readHistory(view))
                         : CompletableFuture.completedFuture(null));
     Futures.observe(
-        context.loop,
+        context.loop(),
         reads,
         _ -> disconnect(),
         failure -> {
@@ -181,26 +163,28 @@ final class Visit {
 
   private void disconnect() {
     http.close();
-    context.listener.onClose();
+    context.listener().onClose();
   }
 
   private void submit(Attempt attempt, Submission submission) {
     if (currentAttempt != attempt) {
       return;
     }
-    Runnable resubmit = () -> context.loop.schedule(RETRY_DELAY, () -> submit(attempt, submission));
+    Runnable resubmit = () -> scheduleRetry(() -> submit(attempt, submission));
     Futures.observe(
-        context.loop,
+        context.loop(),
         getSession().network.getZone(attempt.terms.sender().zone()).submit(submission, TIMEOUT),
         outcome -> {
-          long now = context.loop.nanoTime();
+          long now = context.loop().nanoTime();
           if (outcome instanceof Outcome.Final) {
-            context.listener.onOutcome(attempt, outcome, now, tracer.computeTiming(sendTime, now));
+            context
+                .listener()
+                .onOutcome(attempt, outcome, now, tracer.computeTiming(sendTime, now));
             signedSequence = attempt.terms.sequence();
             finish();
             return;
           }
-          context.listener.onOutcome(attempt, outcome, now, null);
+          context.listener().onOutcome(attempt, outcome, now, null);
           if (outcome instanceof Outcome.Pending) {
             resubmit.run();
           }
@@ -208,8 +192,10 @@ final class Visit {
         failure -> {
           reportIfInvalid(failure);
           if (failure instanceof ApiException api && api.getError().outcomeKnown()) {
-            context.listener.onOutcome(
-                attempt, new Outcome.Failed(api.getError()), context.loop.nanoTime(), null);
+            context
+                .listener()
+                .onOutcome(
+                    attempt, new Outcome.Failed(api.getError()), context.loop().nanoTime(), null);
           } else {
             resubmit.run();
           }
@@ -240,6 +226,12 @@ final class Visit {
             });
   }
 
+  private void scheduleRetry(Runnable retry) {
+    context
+        .loop()
+        .schedule(BACKOFF.computeDelay(++retryCount, 0, context.loop().getRandom()), retry);
+  }
+
   private void requireSequence(String source, long sequence, long minSequence) {
     if (sequence < minSequence) {
       reportViolation(
@@ -249,14 +241,15 @@ final class Visit {
 
   private <T> CompletableFuture<T> measureRead(
       VisitObserver.Read read, Supplier<CompletableFuture<T>> call) {
-    long startTime = context.loop.nanoTime();
+    long startTime = context.loop().nanoTime();
     return call.get()
         .whenComplete(
             (_, failure) -> {
-              long nanos = context.loop.nanoTime() - startTime;
+              long nanos = context.loop().nanoTime() - startTime;
               if (payment.offsetNanos() >= 0) {
-                context.observer.onRead(
-                    read, failure == null ? nanos : Math.max(nanos, TIMEOUT.toNanos()));
+                context
+                    .observer()
+                    .onRead(read, failure == null ? nanos : Math.max(nanos, TIMEOUT.toNanos()));
               }
             });
   }
@@ -268,19 +261,19 @@ final class Visit {
   }
 
   private void reportViolation(String description) {
-    context.listener.onViolation("account " + payment.sender() + ": " + description);
+    context.listener().onViolation("account " + payment.sender() + ": " + description);
   }
 
   /** Verifies the history in the background, so that it delays no other visit's payment. */
   private final class ClientLoop extends InlineLoop {
     ClientLoop() {
-      super(context.loop);
+      super(context.loop());
     }
 
     @Override
     public <T> void compute(Supplier<T> work, Consumer<T> callback) {
       if (isFinished) {
-        context.loop.executeInBackground(() -> callback.accept(work.get()));
+        context.loop().executeInBackground(() -> callback.accept(work.get()));
       } else {
         super.compute(work, callback);
       }

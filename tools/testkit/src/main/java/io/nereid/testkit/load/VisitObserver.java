@@ -14,7 +14,7 @@ public interface VisitObserver {
   void onRequestFailure(String cause);
 
   /** Reports a measured payment that is final, before its result and on the engine's loop. */
-  void onReceipt(VisitTiming timing);
+  void onReceipt(Payment payment, VisitTiming timing);
 
   /** Reports a measured visit's read. A failed one takes {@link LoadEngine#PAYMENT_TIMEOUT}. */
   void onRead(Read read, long latencyNanos);

@@ -109,6 +109,6 @@ final class VisitTracer implements HttpClient {
     if (path.startsWith("/v1/channels/")) {
       return path.endsWith("/states") || path.endsWith("/search") ? "history" : "channel";
     }
-    return path.equals(PAYMENT_PATH) ? "payment" : "other";
+    return path.startsWith(PAYMENT_PATH) ? "payment" : "other";
   }
 }

@@ -2,6 +2,7 @@ package io.nereid.testkit.load;
 
 import java.time.Duration;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** The accounts of a run, and its payments. Account {@code i} is in zone {@code i mod zones}. */
 public interface Workload {
@@ -11,9 +12,14 @@ public interface Workload {
 
   long getInitialBalance(int account);
 
-  /** Returns the lowest account that can receive a payment. */
-  default int getFirstRecipient() {
-    return 0;
+  /** Returns false if no account of {@code shard} ever pays {@code account}. */
+  default boolean mayPay(Shard shard, int account) {
+    return true;
+  }
+
+  /** Returns the new wallets and their float, or null if there are none. */
+  default LaunchWorkload.@Nullable Accounts getLaunchAccounts() {
+    return null;
   }
 
   /** Returns false if the initial balances are too large to pass the zones' net debit caps. */
