@@ -32,6 +32,12 @@ public final class ChainFeed<R> implements AutoCloseable {
    */
   private static final long MAX_STREAM_LAG_MILLIS = 500;
 
+  /** A gateway's stream catches up fast, and a gateway that is short of CPU refuses pages. */
+  private static final long MAX_GATEWAY_STREAM_LAG_MILLIS = 5_000;
+
+  /** A busy channel's credits arrive in one burst after a pause of either end. */
+  private static final int MAX_UNVERIFIED = 16 * PAGE_SIZE;
+
   private static final long FIRST_RESUME_DELAY_MILLIS = 2_000;
   private static final long MAX_RESUME_DELAY_MILLIS = 5_000;
   private static final Duration MIN_REPORTED_OUTAGE = Duration.ofSeconds(4);
@@ -136,8 +142,9 @@ public final class ChainFeed<R> implements AutoCloseable {
       return;
     }
     if (!unverified.isEmpty()) {
-      List<R> records = List.copyOf(unverified);
-      unverified.clear();
+      List<R> slice = unverified.subList(0, Math.min(unverified.size(), PAGE_SIZE));
+      List<R> records = List.copyOf(slice);
+      slice.clear();
       observeRead(
           reader
               .verifyRecords(chain, records, Deadline.after(loop, READ_TIMEOUT))
@@ -220,11 +227,15 @@ public final class ChainFeed<R> implements AutoCloseable {
   private void acceptStreamed(List<R> records) {
     emptyStreamCount = 0;
     unverified.addAll(records);
-    long oldestTime = loop.currentTimeMillis() - MAX_STREAM_LAG_MILLIS;
+    long oldestTime =
+        loop.currentTimeMillis()
+            - (reader.usesGateways() ? MAX_GATEWAY_STREAM_LAG_MILLIS : MAX_STREAM_LAG_MILLIS);
     for (R record : records) {
       laggingRecordCount = chain.getTime(record) < oldestTime ? laggingRecordCount + 1 : 0;
     }
-    if (buffer.size() + unverified.size() >= PAGE_SIZE || laggingRecordCount >= PAGE_SIZE) {
+    if (buffer.size() >= PAGE_SIZE
+        || unverified.size() >= MAX_UNVERIFIED
+        || laggingRecordCount >= PAGE_SIZE) {
       laggingRecordCount = 0;
       closeStream();
     }
