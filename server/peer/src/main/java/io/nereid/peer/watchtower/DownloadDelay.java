@@ -18,7 +18,19 @@ final class DownloadDelay {
 
   private static final int MAX_DOWNLOADS = 16;
 
-  private record Download(NodeId firstWatchtower, long startNanos) {}
+  private static final class Download {
+    final NodeId firstWatchtower;
+    final long startNanos;
+    int attemptCount;
+
+    /** Until the first watchtower's answer, or -1. */
+    long elapsedNanos = -1;
+
+    Download(NodeId firstWatchtower, long startNanos) {
+      this.firstWatchtower = firstWatchtower;
+      this.startNanos = startNanos;
+    }
+  }
 
   /** A download stays after its call's deadline, since a late answer is a sample too. */
   private final SequencedMap<Long, Download> downloads = new LinkedHashMap<>();
@@ -31,20 +43,26 @@ final class DownloadDelay {
   }
 
   void recordAttempt(long requestId, NodeId watchtower, long nowNanos) {
-    downloads.putIfAbsent(requestId, new Download(watchtower, nowNanos));
+    downloads.computeIfAbsent(requestId, _ -> new Download(watchtower, nowNanos)).attemptCount++;
     if (downloads.size() > MAX_DOWNLOADS) {
       downloads.pollFirstEntry();
     }
   }
 
   void recordAnswer(long requestId, NodeId sender, int byteCount, long nowNanos) {
-    Download download = byteCount < MIN_SAMPLE_BYTES ? null : downloads.remove(requestId);
-    if (download != null) {
-      long elapsedNanos = nowNanos - download.startNanos();
-      delayNanos =
-          sender.equals(download.firstWatchtower())
-              ? Math.min(2 * elapsedNanos, MAX_DELAY_NANOS)
-              : 0;
+    Download download = downloads.get(requestId);
+    if (download == null || byteCount < MIN_SAMPLE_BYTES) {
+      return;
     }
+    if (download.elapsedNanos < 0 && sender.equals(download.firstWatchtower)) {
+      download.elapsedNanos = nowNanos - download.startNanos;
+      // The first attempt may have been lost in a partition. Only a second copy shows that it was
+      // not.
+      if (download.attemptCount > 1) {
+        return;
+      }
+    }
+    downloads.remove(requestId);
+    delayNanos = Math.clamp(2 * download.elapsedNanos, 0, MAX_DELAY_NANOS);
   }
 }
