@@ -1,8 +1,10 @@
 package io.nereid.runtime.netty;
 
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,8 +25,14 @@ final class HostResolver {
     InetAddress[] lookUpAddresses(String host) throws UnknownHostException;
   }
 
+  /** A client that opens many connections would otherwise wake a thread for each. */
+  private static final Duration REUSE_TIME = Duration.ofSeconds(1);
+
   /** For hosts that may not be authenticated, so an address that DNS has withdrawn is not used. */
-  static final HostResolver SYSTEM = new HostResolver(InetAddress::getAllByName, false);
+  static final HostResolver SYSTEM = new HostResolver(InetAddress::getAllByName, REUSE_TIME, false);
+
+  /** A certificate identifies a peer, so its last addresses are safe to use while DNS fails. */
+  static final HostResolver PEERS = new HostResolver(InetAddress::getAllByName, REUSE_TIME, true);
 
   /** Beyond this, the names that were used longest ago are forgotten. */
   private static final int MAX_HOSTS = 4_096;
@@ -34,15 +42,18 @@ final class HostResolver {
 
   private static final class Host {
     List<InetAddress> addresses = List.of();
+    long lookupNanos;
     int lookupCount;
   }
 
   private final NameService nameService;
+  private final long reuseNanos;
   private final boolean keepsStaleAddresses;
   private final Map<String, CompletableFuture<List<InetAddress>>> lookups = new HashMap<>();
   private final Map<String, Host> hosts = new LinkedHashMap<>(16, 0.75f, true);
 
-  HostResolver(NameService nameService, boolean keepsStaleAddresses) {
+  HostResolver(NameService nameService, Duration reuseTime, boolean keepsStaleAddresses) {
+    this.reuseNanos = reuseTime.toNanos();
     this.nameService = nameService;
     this.keepsStaleAddresses = keepsStaleAddresses;
   }
@@ -52,10 +63,21 @@ final class HostResolver {
    * that a retry gets past a host that accepts connections and then does not answer.
    */
   synchronized CompletableFuture<List<InetAddress>> resolveHost(String name) {
-    int rotation = getHost(name).lookupCount++;
+    Host host = getHost(name);
+    int rotation = host.lookupCount++;
+    if (!host.addresses.isEmpty() && System.nanoTime() - host.lookupNanos < reuseNanos) {
+      return CompletableFuture.completedFuture(orderAddresses(host.addresses, rotation));
+    }
     return lookups
         .computeIfAbsent(name, this::startLookup)
         .thenApply(addresses -> orderAddresses(addresses, rotation));
+  }
+
+  /** Updates the stale addresses of {@code name}, unless it is an IP address. */
+  synchronized void refreshHost(String name) {
+    if (NetUtil.createByteArrayFromIpAddressString(name) == null) {
+      var unused = lookups.computeIfAbsent(name, this::startLookup);
+    }
   }
 
   /** Returns the result of the last successful lookup, or no address. */
@@ -83,7 +105,9 @@ final class HostResolver {
   private synchronized void finishLookup(String name, List<InetAddress> addresses) {
     lookups.remove(name);
     if (!addresses.isEmpty()) {
-      getHost(name).addresses = addresses;
+      Host host = getHost(name);
+      host.addresses = addresses;
+      host.lookupNanos = System.nanoTime();
     }
   }
 

@@ -50,7 +50,7 @@ class DialTest {
   private final BlockingQueue<String> results = new LinkedBlockingQueue<>();
 
   private volatile CompletableFuture<List<String>> records = new CompletableFuture<>();
-  private HostResolver resolver = new HostResolver(this::lookUpAddresses, false);
+  private HostResolver resolver = new HostResolver(this::lookUpAddresses, Duration.ZERO, false);
 
   @AfterEach
   void closeSockets() throws Exception {
@@ -121,7 +121,7 @@ class DialTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void peersUseTheLastAddressWhileDnsFailsOrIsSilent(boolean isSilent) throws Exception {
-    resolver = new HostResolver(this::lookUpAddresses, true);
+    resolver = new HostResolver(this::lookUpAddresses, Duration.ZERO, true);
     records.complete(List.of(LIVE_ADDRESS));
     resolver.resolveHost(HOST).join();
     records = isSilent ? new CompletableFuture<>() : CompletableFuture.completedFuture(List.of());
@@ -129,6 +129,16 @@ class DialTest {
     startDial(LONG_TIMEOUT);
 
     assertThat(takeNext(results)).isEqualTo(LIVE_ADDRESS);
+  }
+
+  @Test
+  void reusesARecentAnswerWithoutAThread() {
+    resolver = new HostResolver(this::lookUpAddresses, LONG_TIMEOUT, false);
+    records.complete(List.of(LIVE_ADDRESS));
+    resolver.resolveHost(HOST).join();
+
+    assertThat(resolver.resolveHost(HOST)).isCompleted();
+    assertThat(lookupCount).hasValue(1);
   }
 
   @Test

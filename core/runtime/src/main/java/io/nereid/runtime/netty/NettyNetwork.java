@@ -16,7 +16,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
@@ -40,16 +39,14 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork extends MultiplexedNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
   private static final Duration TICK_PERIOD = Duration.ofMillis(100);
+  private static final Duration DNS_REFRESH_PERIOD = Duration.ofMinutes(1);
 
   private final NettyEventLoop loop;
   private final Greeting greeting;
   private final int maxInboundHandshakes;
   private final SslContext serverContext;
   private final SslContext clientContext;
-
-  /** A certificate identifies a peer, so its last addresses are safe to use while DNS fails. */
-  private final HostResolver resolver = new HostResolver(InetAddress::getAllByName, true);
-
+  private final HostResolver resolver;
   private final Map<NodeId, Peer> peers = new HashMap<>();
   private final LinkedHashSet<PeerConnection> inboundHandshakes = new LinkedHashSet<>();
   private Map<NodeId, Topology.Node> addresses;
@@ -75,7 +72,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   /** Creates the network of the node that {@code credentials} name. */
   public NettyNetwork(
       NettyEventLoop loop, TlsCredentials credentials, Topology topology, Hash networkId) {
-    this(loop, credentials, topology, networkId, VersionRange.SUPPORTED);
+    this(loop, credentials, topology, networkId, VersionRange.SUPPORTED, HostResolver.PEERS);
   }
 
   NettyNetwork(
@@ -83,7 +80,8 @@ public final class NettyNetwork extends MultiplexedNetwork {
       TlsCredentials credentials,
       Topology topology,
       Hash networkId,
-      VersionRange versions) {
+      VersionRange versions,
+      HostResolver resolver) {
     super(TlsCredentials.getNodeId(credentials.certificate()));
     this.loop = loop;
     this.greeting = new Greeting(new SecureRandom().nextLong() | 1, versions, networkId);
@@ -92,7 +90,10 @@ public final class NettyNetwork extends MultiplexedNetwork {
     this.clientContext = TlsContexts.createPeerClient(credentials);
     this.addresses = indexByName(topology);
     this.groupReplicas = indexGroupReplicas(topology);
+    this.resolver = resolver;
+    refreshAddresses();
     loop.execute(() -> loop.scheduleRepeating(TICK_PERIOD, this::onTick));
+    loop.execute(() -> loop.scheduleRepeating(DNS_REFRESH_PERIOD, this::refreshAddresses));
   }
 
   private NettyNetwork(NettyEventLoop loop, NettyNetwork main) {
@@ -105,6 +106,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     this.addresses = main.addresses;
     this.groupReplicas = main.groupReplicas;
     this.revokedSerials = main.revokedSerials;
+    this.resolver = main.resolver;
     this.isLane = true;
     loop.execute(() -> loop.scheduleRepeating(TICK_PERIOD, this::onTick));
   }
@@ -144,6 +146,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     this.groupReplicas = indexGroupReplicas(topology);
     this.revokedSerials = revokedSerials;
     this.newestTopology = topology;
+    refreshAddresses();
     for (Peer peer : peers.values()) {
       peer.closeConnectionsIf(connection -> connection.hasSerialIn(revokedSerials));
     }
@@ -151,6 +154,13 @@ public final class NettyNetwork extends MultiplexedNetwork {
     if (second != null) {
       second.loop.execute(() -> second.reconfigure(topology, revokedSerials));
     }
+  }
+
+  /**
+   * A failover during a DNS outage needs the addresses of nodes that this one has never dialled.
+   */
+  private void refreshAddresses() {
+    addresses.values().forEach(node -> resolver.refreshHost(node.host()));
   }
 
   /** A counter of a lane on another loop may be slightly old. */

@@ -18,7 +18,9 @@ import io.nereid.runtime.tls.TlsCredentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.math.BigInteger;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -43,6 +45,9 @@ class NettyNetworkTest {
   private record Delivery(NodeId sender, Bytes payload) {}
 
   @AutoClose private final NettyFixture fixture = new NettyFixture();
+  private final HostResolver resolver =
+      new HostResolver(this::lookUpAddresses, Duration.ZERO, true);
+  private volatile boolean isDnsDown;
 
   private final class Endpoint {
     final NettyEventLoop loop = fixture.startLoop();
@@ -64,7 +69,7 @@ class NettyNetworkTest {
       this.credentials = credentials;
       this.network =
           new NettyNetwork(
-              loop, credentials, new Topology(List.of(), List.of()), networkId, versions);
+              loop, credentials, new Topology(List.of(), List.of()), networkId, versions, resolver);
       network.registerMetrics(metrics);
       network.subscribeBytes(
           TOPIC, (sender, payload) -> inbox.add(new Delivery(sender, new Bytes(payload))));
@@ -106,6 +111,13 @@ class NettyNetworkTest {
   void configurePeers() {
     first.setPeer(SECOND, second.port);
     second.setPeer(FIRST, first.port);
+  }
+
+  private InetAddress[] lookUpAddresses(String host) throws UnknownHostException {
+    if (isDnsDown) {
+      throw new UnknownHostException(host);
+    }
+    return new InetAddress[] {InetAddress.ofLiteral("127.0.0.1")};
   }
 
   private void connect() throws InterruptedException {
@@ -162,6 +174,19 @@ class NettyNetworkTest {
     assertThat(disconnectedPeers).isEmpty();
     second.loop.close();
     assertThat(takeNext(disconnectedPeers)).isEqualTo(SECOND);
+  }
+
+  @Test
+  void dialsAPeerForTheFirstTimeDuringADnsOutage() throws Exception {
+    Topology.Node address = new Topology.Node(SECOND, "peer.test", second.port, "");
+    first.loop.runAndWait(
+        () -> first.network.reconfigure(new Topology(List.of(address), List.of()), Set.of()));
+    waitUntil(() -> !resolver.listStaleAddresses(address.host()).isEmpty());
+    isDnsDown = true;
+
+    first.sendRepeatedly(SECOND, PAYLOAD);
+
+    assertThat(takeNext(second.inbox).sender).isEqualTo(FIRST);
   }
 
   @Test
