@@ -38,3 +38,17 @@ Nine zone servers, 3 watchtowers and 16 gateway machines had 4 cores each, and 1
 ## The question for the next runs
 
 Does the group pipeline hold 30,000 a second, and which stage or machine stands between it and the limit? One 32-core machine cannot answer that: the load needs about 60 cores, and loopback has neither the cost of a packet nor a round trip.
+
+## Runs during the redesign
+
+These have 9 watchtowers, 17 generators of 6 cores with 32 shards of `nereid bench`, and 40 to 60 measured seconds. Each row is one run. Every receipt and balance was right in each.
+
+| Commit; hosts | Offered | Final | p50; p99, ms | CPU of gateways; zones; watchtowers; generator, µs | What it showed |
+| --- | --- | --- | --- | --- | --- |
+| 251f090a; a signature check took 30 to 41 µs | 30,000 | 99.3% | 162; 37,700 | 849; 394; 228; 1,868 | One gateway machine lost 1.9 cores to other tenants and still got a sixteenth of the visits, whose connections took up to 16 s. The hot merchant's stream fell 27 s behind. Gateways answered 9,700 history reads a second with 503, because a query overtook the release notice on the acceptor's new connection |
+| The same | 15,000 | All | 60; 3,350 | 1,240; 588; 367; 2,375 | The same tail, from machines that lost 1.7 to 1.9 cores |
+| The same, with CUBIC instead of BBR | 15,000 | All | 42; 158 | 1,289; 606; 464; 2,395 | No conclusion about the algorithm: no gateway lost over 0.7 cores in this run |
+| 049f24a3; 38 to 45 µs, and the reference had a p50 of 52 and a p99 of 125 ms | 30,000 | 95.9% | 2,910; miss | 1,100; 517; 283; 2,304 | **The cure for the slow gateway made a collapse.** Wallets now asked a second gateway after 150 ms, and lagging gateways reset new connections. With all of them saturated, they reset 19,000 a second, and each machine carried 55,000 packets a second |
+| The same | 18,000 | 96.4% | 132; miss | 1,088; 670; 342; 2,613 | The hedge fired on a sixth of the visits, since it timed the first answer, which includes the zone. One generator fell 19 s behind for good, and its payments expired |
+
+A visit needs 12 packets at its gateway. A capture showed 2.7 more for delayed acknowledgements of answers that took over 40 ms, 2 for the merchant's credit and about 3 to and from the other nodes.
