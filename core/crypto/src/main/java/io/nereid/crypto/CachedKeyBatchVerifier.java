@@ -30,6 +30,10 @@ final class CachedKeyBatchVerifier {
   /** An unused lane keeps its earlier table and digits, and its result is ignored. */
   private final PointTable[] keyTables = baseTables.clone();
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchEntries}. */
+  @SuppressWarnings("UnusedVariable")
+  private double prefetchedSum;
+
   /**
    * Applies the validity rule at each index. {@code tableOfKey} returns null for a key that is not
    * on the curve.
@@ -69,6 +73,23 @@ final class CachedKeyBatchVerifier {
     Scalars.recodeRadix256(Scalars.decodeS(signature), baseDigits, lane * DIGIT_COUNT);
     decoder.setEncoding(lane, signature);
     keyTables[lane] = table;
+    prefetchEntries(lane);
+  }
+
+  /**
+   * The tables leave the CPU's cache between batches. These loads overlap, unlike the additions'.
+   */
+  private void prefetchEntries(int lane) {
+    double sum = 0;
+    for (int digit = 0; digit < DIGIT_COUNT; digit += 2) {
+      int part = digit / DIGITS_PER_LANE;
+      int index = lane * DIGIT_COUNT + digit;
+      sum +=
+          keyTables[lane].prefetchEntry(part, keyDigits[index])
+              + keyTables[lane].prefetchEntry(part, keyDigits[index + 1])
+              + NEGATED_BASE_TABLE.prefetchEntry(part, baseDigits[index]);
+    }
+    prefetchedSum = sum;
   }
 
   /** Leaves [8](R + [k]A - [S]B) in each lane of {@link #point}. */

@@ -94,6 +94,18 @@ final class PointTable {
     }
   }
 
+  /**
+   * Loads each cache line that {@link #selectLane} would read, and returns a value that depends on
+   * them.
+   */
+  double prefetchEntry(int sourceLane, int digit) {
+    int entry = sourceLane * laneLength + Math.abs(digit) * ENTRY_LENGTH;
+    return entries[entry]
+        + entries[entry + ENTRY_LENGTH / 3]
+        + entries[entry + 2 * ENTRY_LENGTH / 3]
+        + entries[entry + ENTRY_LENGTH - 1];
+  }
+
   private void store(int digit, Addend addend) {
     for (int lane = 0; lane < LANES; lane++) {
       int entry = lane * laneLength + digit * ENTRY_LENGTH;
