@@ -49,13 +49,14 @@ public final class RecordLog implements AutoCloseable {
   private final Object writerLock = new Object();
   private @Nullable RuntimeException writeFailure;
 
-  // Guarded by this object's monitor, which is never held during I/O.
+  // Guarded by this object's monitor, which is never held during I/O. A read of a durable record
+  // takes no lock, since a preempted reader would hold back the appends.
   private final NavigableMap<Long, byte[]> unsyncedRecords = new TreeMap<>();
-  private long endPosition;
-  private long durablePosition;
+  private volatile long endPosition;
+  private volatile long durablePosition;
   private long retainedPosition;
   private long pendingTruncation = NO_TRUNCATION;
-  private long truncationCount;
+  private volatile long truncationCount;
   private long changeCount;
   private long durableChangeCount;
 
@@ -232,13 +233,15 @@ public final class RecordLog implements AutoCloseable {
       UnaryOperator<byte[]> unsyncedReader,
       Function<LogSegment, byte[]> segmentReader) {
     while (true) {
-      long initialTruncationCount;
-      synchronized (this) {
-        checkRange("position", position, getStartPosition(), endPosition - 1);
-        if (position >= durablePosition) {
-          return unsyncedReader.apply(getUnsyncedRecord(position));
+      long initialTruncationCount = truncationCount;
+      if (position >= durablePosition || position < getStartPosition()) {
+        synchronized (this) {
+          checkRange("position", position, getStartPosition(), endPosition - 1);
+          if (position >= durablePosition) {
+            return unsyncedReader.apply(getUnsyncedRecord(position));
+          }
+          initialTruncationCount = truncationCount;
         }
-        initialTruncationCount = truncationCount;
       }
       try {
         return segmentReader.apply(segments.getSegment(position));
@@ -379,12 +382,12 @@ public final class RecordLog implements AutoCloseable {
   }
 
   /** Returns the position that the next {@link #append} returns. */
-  public synchronized long getEndPosition() {
+  public long getEndPosition() {
     return endPosition;
   }
 
   /** Returns the position below which every record is durable. */
-  public synchronized long getDurablePosition() {
+  public long getDurablePosition() {
     return durablePosition;
   }
 
