@@ -6,8 +6,12 @@ import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.block.BlockVerifier;
 import java.util.List;
+import java.util.function.LongConsumer;
 
-/** What the zones of one acceptor share. */
+/**
+ * What the zones of one acceptor share. {@code syncTimer} takes the nanoseconds from a block's
+ * arrival to its sync.
+ */
 record AcceptorContext(
     EventLoop loop,
     Network network,
@@ -15,7 +19,8 @@ record AcceptorContext(
     BlockLog log,
     BlockVerifier verifier,
     Incarnations incarnations,
-    HistoryFeed feed) {
+    HistoryFeed feed,
+    LongConsumer syncTimer) {
   List<NodeId> listPeers(int zone) {
     return topology.getWatchtowers(zone).stream()
         .filter(node -> !node.equals(network.getLocalNode()))

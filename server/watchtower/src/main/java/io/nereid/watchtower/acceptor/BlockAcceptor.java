@@ -7,6 +7,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.block.BlockVerifier;
@@ -35,6 +36,7 @@ public final class BlockAcceptor {
   public BlockAcceptor(
       AcceptorEnvironment environment,
       History history,
+      Metrics metrics,
       Topology topology,
       RecordLog recordLog,
       Collection<ZoneChain> chains,
@@ -52,7 +54,14 @@ public final class BlockAcceptor {
                 log,
                 new BlockVerifier(loop, topology.getZoneCount()),
                 new Incarnations(loop.getRandom(), network.getLocalNode(), keyGeneration),
-                feed));
+                feed,
+                metrics.registerTimer(
+                    "nereid_watchtower_store_seconds",
+                    "Time from the arrival of a leader's block until it is checked and synced.")));
+    metrics.registerGauge(
+        "nereid_watchtower_history_lag_bytes",
+        "Released blocks that history has not indexed yet.",
+        feed::getLagBytes);
   }
 
   /** Returns the state after the replay. Must precede every other call. */

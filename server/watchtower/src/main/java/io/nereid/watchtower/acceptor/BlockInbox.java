@@ -20,6 +20,7 @@ final class BlockInbox {
     final long height;
     final int byteCount;
     final Source source;
+    long arrivalNanos;
     @Nullable DecodedBlock block;
 
     Slot(long height, int byteCount, Source source) {

@@ -48,7 +48,12 @@ final class HistoryFeed {
 
   /** Returns false while history is too far behind for another block to be appended. */
   boolean hasCapacity() {
-    return queuedBytes + inFlightBytes < MAX_LAG_BYTES;
+    return getLagBytes() < MAX_LAG_BYTES;
+  }
+
+  /** Another thread may get a slightly old value. */
+  long getLagBytes() {
+    return queuedBytes + inFlightBytes;
   }
 
   void addEvent(LogEvent event) {

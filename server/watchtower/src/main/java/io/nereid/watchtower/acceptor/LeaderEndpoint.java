@@ -9,7 +9,6 @@ import io.nereid.peer.watchtower.ReleaseTopics.RecoveryPoint;
 import io.nereid.peer.watchtower.ReleaseTopics.Released;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.runtime.net.NodeId;
-import java.util.List;
 
 /** Takes blocks and notices from one zone's replicas, and acknowledges what is synced. */
 final class LeaderEndpoint {
@@ -100,10 +99,7 @@ final class LeaderEndpoint {
   }
 
   private void sendAcknowledgement(NodeId replica, BlockId synced, long nonce) {
-    List<Long> incarnations =
-        context.topology().getWatchtowers(chain.getZone()).stream()
-            .map(tracker::getSlotIncarnation)
-            .toList();
+
     long missingHeight = zoneStore.getInbox().getFirstMissingHeight();
     context
         .network()
@@ -119,7 +115,7 @@ final class LeaderEndpoint {
                 synced,
                 chain.getSyncedHeight(),
                 missingHeight <= sentHeights[replica.index()] ? missingHeight : 0,
-                incarnations,
+                tracker.listSlotIncarnations(),
                 nonce));
   }
 }

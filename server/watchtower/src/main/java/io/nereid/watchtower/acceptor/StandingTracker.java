@@ -4,6 +4,8 @@ import io.nereid.peer.watchtower.ReleaseTopics.Standing;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,10 @@ final class StandingTracker {
   private final AcceptorContext context;
   private final ZoneChain chain;
   private final ZoneRecovery recovery;
+  private final List<NodeId> watchtowers;
+
+  /** Copied from the fence, since every acknowledgement needs them. */
+  private final int[] slotGenerations;
 
   /** Null until the first fresh ledger head. */
   private @Nullable ZoneFence fence;
@@ -35,6 +41,8 @@ final class StandingTracker {
   StandingTracker(AcceptorContext context, ZoneChain chain) {
     this.context = context;
     this.chain = chain;
+    this.watchtowers = context.topology().getWatchtowers(chain.getZone());
+    this.slotGenerations = new int[watchtowers.size()];
     this.recovery = new ZoneRecovery(context.listPeers(chain.getZone()));
   }
 
@@ -57,6 +65,7 @@ final class StandingTracker {
       recovery.excludeBlocksAbove(newFence.getCut().height());
     }
     fence = newFence;
+    Arrays.setAll(slotGenerations, slot -> newFence.disputes().slots().get(slot).generation());
     recovery.addBooksHeight(newFence.account().booksHeight());
     if (newGeneration) {
       recovery.clearHeights();
@@ -94,9 +103,18 @@ final class StandingTracker {
     return context.incarnations().getIncarnation(watchtower, getSlotGeneration(watchtower));
   }
 
+  /** Returns {@link #getSlotIncarnation} of each of the zone's watchtowers. */
+  List<Long> listSlotIncarnations() {
+    List<Long> incarnations = new ArrayList<>(watchtowers.size());
+    for (int slot = 0; slot < watchtowers.size(); slot++) {
+      incarnations.add(
+          context.incarnations().getIncarnation(watchtowers.get(slot), slotGenerations[slot]));
+    }
+    return incarnations;
+  }
+
   private int getSlotGeneration(NodeId watchtower) {
-    int slot = context.topology().getWatchtowers(chain.getZone()).indexOf(watchtower);
-    return fence == null ? 0 : fence.disputes().slots().get(slot).generation();
+    return slotGenerations[watchtowers.indexOf(watchtower)];
   }
 
   /** A process whose key was replaced may lack blocks that its successor has acknowledged. */

@@ -144,6 +144,9 @@ public final class ZoneChain {
       StoredBlock stored = unreleased.get(height);
       return stored == null ? null : stored.block.id();
     }
+    if (height == releasedId.height()) {
+      return releasedId;
+    }
     Hash hash = releasedHashes.findHash(height);
     return height == 0 ? BlockId.EMPTY_CHAIN : hash == null ? null : new BlockId(height, hash);
   }

@@ -205,6 +205,7 @@ final class ZoneStore {
     } else if (source != Source.LEADER || tracker.isAccepting()) {
       Slot slot = inbox.reserveSlot(header.height(), payload.length, source);
       if (slot != null) {
+        slot.arrivalNanos = context.loop().nanoTime();
         context.verifier().verify(payload, key, block -> fillSlot(slot, block));
       }
     }
@@ -233,6 +234,10 @@ final class ZoneStore {
 
   /** Appends the verified blocks that follow the chain, while there is room. */
   void appendBlocks() {
+    Slot first = inbox.findNextSlot();
+    if (first == null) {
+      return;
+    }
     BlockId priorLast = chain.getLastId();
     Slot slot;
     while ((slot = inbox.findNextSlot()) != null
@@ -244,7 +249,14 @@ final class ZoneStore {
     }
     BlockId last = chain.getLastId();
     if (!last.equals(priorLast)) {
-      log.flush(() -> finishSync(last));
+
+      log.flush(
+          () -> {
+            if (first.source == Source.LEADER) {
+              context.syncTimer().accept(context.loop().nanoTime() - first.arrivalNanos);
+            }
+            finishSync(last);
+          });
     }
   }
 

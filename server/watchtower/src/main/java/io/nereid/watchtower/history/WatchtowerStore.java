@@ -88,7 +88,14 @@ public final class WatchtowerStore implements History {
             assignedZones,
             options,
             (log, chains) ->
-                new BlockAcceptor(acceptorEnvironment, this, topology, log, chains, keyGeneration));
+                new BlockAcceptor(
+                    acceptorEnvironment,
+                    this,
+                    environment.metrics(),
+                    topology,
+                    log,
+                    chains,
+                    keyGeneration));
     this.context =
         new StoreContext(
             environment,

@@ -56,6 +56,13 @@ class HistoryLagTest {
     }
 
     assertThat(fixture.getStatus(0).actionableHeight()).isEqualTo(initialHeight);
+    assertThat(
+            fixture
+                .watchtowers
+                .getFirst()
+                .getMetrics()
+                .getValue("nereid_watchtower_history_lag_bytes"))
+        .isBetween(31L << 20, 34L << 20);
     assertThat(releasedBytes).isBetween(31L << 20, 34L << 20);
     assertThat(leader.releasedHeight).isLessThan(leader.zone.getHeight());
     fixture.waitUntilConverged(leader.zone);

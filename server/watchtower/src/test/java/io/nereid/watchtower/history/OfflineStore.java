@@ -51,7 +51,13 @@ final class OfflineStore implements History {
             (log, replayed) -> {
               chains.addAll(replayed);
               return new BlockAcceptor(
-                  new AcceptorEnvironment(loop, network, loop), this, topology, log, replayed, 1);
+                  new AcceptorEnvironment(loop, network, loop),
+                  this,
+                  new PrometheusMetrics(),
+                  topology,
+                  log,
+                  replayed,
+                  1);
             });
   }
 
