@@ -42,15 +42,13 @@ final class TotalsRows {
       int slot = (int) Hash.read(new Decoder(rows, offset, Hash.BYTES)).mixWith(seed);
       int rowEnd;
       while ((rowEnd = slots[slot & (slots.length - 1)]) != 0
-          && compareRanges(rows, rowEnd - ROW_BYTES, offset, Hash.BYTES) != 0) {
+          && !tryMergeRow(rows, rowEnd - ROW_BYTES, rows, offset)) {
         slot++;
       }
       if (rowEnd == 0) {
         System.arraycopy(rows, offset, rows, end, ROW_BYTES);
         end += ROW_BYTES;
         slots[slot & (slots.length - 1)] = end;
-      } else {
-        raiseFields(rows, rowEnd - ROW_BYTES, offset);
       }
     }
     return Arrays.copyOf(rows, end);
@@ -71,18 +69,29 @@ final class TotalsRows {
     }
   }
 
-  /** The fields are big-endian and never negative, so their bytes compare as their values do. */
-  private static void raiseFields(byte[] rows, int target, int source) {
+  /**
+   * Raises each field of the target row to the source row's, and returns true, if both have one
+   * owner.
+   */
+  static boolean tryMergeRow(byte[] target, int targetOffset, byte[] source, int sourceOffset) {
+    if (!Arrays.equals(
+        target,
+        targetOffset,
+        targetOffset + Hash.BYTES,
+        source,
+        sourceOffset,
+        sourceOffset + Hash.BYTES)) {
+      return false;
+    }
     for (int field = 0; field + 1 < FIELD_OFFSETS.length; field++) {
-      int offset = FIELD_OFFSETS[field];
-      int length = FIELD_OFFSETS[field + 1] - offset;
-      if (compareRanges(rows, source + offset, target + offset, length) > 0) {
-        System.arraycopy(rows, source + offset, rows, target + offset, length);
+      int to = targetOffset + FIELD_OFFSETS[field];
+      int from = sourceOffset + FIELD_OFFSETS[field];
+      int length = FIELD_OFFSETS[field + 1] - FIELD_OFFSETS[field];
+      // The fields are big-endian and never negative, so their bytes compare as their values do.
+      if (Arrays.compareUnsigned(source, from, from + length, target, to, to + length) > 0) {
+        System.arraycopy(source, from, target, to, length);
       }
     }
-  }
-
-  private static int compareRanges(byte[] rows, int first, int second, int length) {
-    return Arrays.compareUnsigned(rows, first, first + length, rows, second, second + length);
+    return true;
   }
 }

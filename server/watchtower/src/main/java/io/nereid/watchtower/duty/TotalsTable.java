@@ -5,7 +5,6 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -18,7 +17,6 @@ import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,7 +35,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   private static final int MIN_FLUSH_BYTES = 1 << 20;
 
   /** A flush rewrites the file, so the new rows must be at least this part of its size. */
-  private static final int FILE_BYTES_PER_NEW_BYTE = 3;
+  private static final int FILE_BYTES_PER_NEW_BYTE = 2;
 
   /** Bounds the age of the blocks that a restart reads for an idle zone, which keeps them local. */
   private static final Duration FLUSH_PERIOD = Duration.ofMinutes(10);
@@ -59,7 +57,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
    */
   private @Nullable SequenceTable earlierSequences;
 
-  private Encoder newRows = new Encoder();
+  private NewRows newRows = new NewRows();
   private long fileHeight;
   private int fileBytes;
   private long flushedNanos;
@@ -144,7 +142,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
       return;
     }
     busy = true;
-    byte[] added = Arrays.copyOf(newRows.getBuffer(), newRows.size());
+    byte[] added = newRows.copyRows();
     long expectedHeight = fileHeight;
     long seed = loop.getRandom().nextLong();
     List<List<ExitTotals>> selected = new ArrayList<>();
@@ -209,7 +207,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   }
 
   private void addRow(ExitTotals row) {
-    TotalsRows.CODEC.write(newRows, row);
+    newRows.addRow(row);
   }
 
   private void addEarlierRow(ExitTotals row) {
@@ -221,7 +219,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
 
   boolean isFlushDue() {
     return !busy
-        && (newRows.size() >= Math.max(MIN_FLUSH_BYTES, fileBytes / FILE_BYTES_PER_NEW_BYTE)
+        && (newRows.getByteCount() >= Math.max(MIN_FLUSH_BYTES, fileBytes / FILE_BYTES_PER_NEW_BYTE)
             || loop.nanoTime() - flushedNanos >= FLUSH_PERIOD.toNanos());
   }
 
@@ -229,8 +227,8 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   void flush(Runnable onFinished) {
     busy = true;
     flushedNanos = loop.nanoTime();
-    byte[] added = Arrays.copyOf(newRows.getBuffer(), newRows.size());
-    newRows = new Encoder();
+    byte[] added = newRows.copyRows();
+    newRows = new NewRows();
     long expectedHeight = fileHeight;
     long height = coveredHeight;
     long seed = loop.getRandom().nextLong();

@@ -37,6 +37,28 @@ class TotalsRowsTest {
     }
   }
 
+  @Test
+  void newRowsMergeABusyChannelAndLoseNoTotal() {
+    Random random = new Random(1);
+    NewRows merged = new NewRows();
+    Encoder all = new Encoder();
+    for (int i = 0; i < 40_000; i++) {
+      int channel = i % 2 == 0 ? random.nextInt(10) : random.nextInt(100_000);
+      ExitTotals row =
+          new ExitTotals(
+              new PublicKey(new Hash(0, channel, 0, 0)),
+              random.nextInt(1_000),
+              new Int128(0, random.nextLong()),
+              new Int128(0, random.nextLong()));
+      merged.addRow(row);
+      TotalsRows.CODEC.write(all, row);
+    }
+
+    assertThat(TotalsRows.mergeRows(new byte[0], merged.copyRows(), 1))
+        .isEqualTo(TotalsRows.mergeRows(new byte[0], all.toByteArray(), 1));
+    assertThat(merged.getByteCount()).isLessThan(all.size() * 51 / 100);
+  }
+
   private static ExitTotals takeMaxima(ExitTotals first, ExitTotals second) {
     return new ExitTotals(
         first.owner(),
