@@ -12,6 +12,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decodes blocks and checks their Merkle roots and signatures, on the compute pool unless they are
- * small. Blocks that wait for a worker share one signature batch. The callers bound the queue.
- * Owned by the event loop.
+ * Decodes blocks and checks their Merkle roots and signatures, on the compute pool unless the loop
+ * has time for it. Blocks that wait for a worker share one signature batch. The callers bound the
+ * queue. Owned by the event loop.
  */
 public final class BlockVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(BlockVerifier.class);
@@ -33,12 +34,25 @@ public final class BlockVerifier {
   /** A hand-off to a worker would cost more than verifying this much on the event loop. */
   private static final int MAX_INLINE_BYTES = 24 << 10;
 
+  /**
+   * A batch that is not full also stays on the loop, which saves two thread wake-ups, while the
+   * loop spends at most one part in this many on verification (journal/acceptor.md).
+   */
+  private static final int INLINE_TIME_DIVISOR = 4;
+
+  /** How much verification on the loop may run ahead of that share. */
+  private static final long INLINE_BURST_NANOS = Duration.ofMillis(5).toNanos();
+
   private record Job(Bytes payload, PublicKey key, Consumer<@Nullable DecodedBlock> callback) {}
 
   private final EventLoop loop;
 
   private final int zoneCount;
   private final Deque<Job> queue = new ArrayDeque<>();
+
+  /** When the loop's share of time will have covered what it has verified. */
+  private long inlinePaidNanos;
+
   private int runningCount;
   private boolean dispatchScheduled;
 
@@ -46,6 +60,7 @@ public final class BlockVerifier {
     this.loop = loop;
 
     this.zoneCount = zoneCount;
+    this.inlinePaidNanos = loop.nanoTime();
   }
 
   /** Passes the block to {@code callback}, or null unless it is valid and signed by {@code key}. */
@@ -70,8 +85,17 @@ public final class BlockVerifier {
         batch.add(queue.removeFirst());
         byteCount += batch.getLast().payload.size();
       }
-      if (byteCount <= MAX_INLINE_BYTES) {
-        runCallbacks(batch, verifyBatch(batch));
+      long startNanos = loop.nanoTime();
+      boolean hasInlineBudget =
+          inlinePaidNanos - startNanos < INLINE_BURST_NANOS * INLINE_TIME_DIVISOR;
+      if (byteCount <= MAX_INLINE_BYTES || (byteCount < MAX_BATCH_BYTES && hasInlineBudget)) {
+        List<@Nullable DecodedBlock> blocks = verifyBatch(batch);
+        inlinePaidNanos =
+            startNanos
+                + Math.clamp(
+                    inlinePaidNanos - startNanos, 0, INLINE_BURST_NANOS * INLINE_TIME_DIVISOR)
+                + (loop.nanoTime() - startNanos) * INLINE_TIME_DIVISOR;
+        runCallbacks(batch, blocks);
         return;
       }
       runningCount++;
