@@ -317,22 +317,22 @@ public final class HistoryReader implements ZoneHistory {
       Kind kind, PageQuery query, long head, BiFunction<HistoryReader, IndexEntry, T> reader) {
     List<IndexEntry> entries =
         listMatches(kind, query).stream().filter(entry -> entry.sequence() <= head).toList();
-    if (entries.isEmpty() || !blocks.isArchived(entries.getFirst().location())) {
-      return readPage(entries, PageQuery.MIN_PARTIAL_PAGE_SIZE, entry -> reader.apply(this, entry));
-    }
     List<List<IndexEntry>> batches =
         entries.stream().gather(Gatherers.windowFixed(PageQuery.MIN_PARTIAL_PAGE_SIZE)).toList();
-    return readPage(
-            batches,
-            1,
-            batch ->
-                blocks.readConcurrently(
-                    batch,
-                    (ownBlocks, entry) ->
-                        reader.apply(new HistoryReader(ownBlocks, context), entry)))
-        .stream()
+    return readPage(batches, 1, batch -> readBatch(batch, reader)).stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  private <T> List<T> readBatch(
+      List<IndexEntry> batch, BiFunction<HistoryReader, IndexEntry, T> reader) {
+    if (blocks.isArchived(batch.getFirst().location())) {
+      return blocks.readConcurrently(
+          batch, (ownBlocks, entry) -> reader.apply(new HistoryReader(ownBlocks, context), entry));
+    }
+    // Newest first: the kernel takes ascending reads of nearby index pages for a scan, and reads
+    // megabytes ahead (journal/history-pages.md).
+    return batch.reversed().stream().map(entry -> reader.apply(this, entry)).toList().reversed();
   }
 
   private List<IndexEntry> listMatches(Kind kind, PageQuery query) {
