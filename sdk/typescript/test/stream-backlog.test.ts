@@ -22,7 +22,7 @@ function openStream(lineCount: number, error?: Error) {
     network: {},
     access: {},
     runCall: (_: unknown, run: () => unknown) => run(),
-    read: () => Promise.resolve({ records: [], headSequence: 0n }),
+    readPage: () => Promise.resolve({ records: [], headSequence: 0n }),
     async *streamChunks(_: string, signal: AbortSignal) {
       try {
         while (counters.sentCount < lineCount)
