@@ -27,5 +27,10 @@
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
+      <artifactId>nereid-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -10,6 +10,8 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.Collections;
@@ -36,6 +38,36 @@ class ExpiredTransferTest extends ZoneFixture {
         .isInstanceOfSatisfying(
             Outcome.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.EXPIRED));
+  }
+
+  @Test
+  void isRefusedAfterAGapInItsPipelineWhileTheZoneSheds() {
+    pay(alice, carol, 1);
+    Account payer = new Account(cluster, 0, 100);
+    ChannelView view = payer.readView();
+    Submission expired =
+        payer.sign(
+            carol.address,
+            1,
+            view.sequence() + 3,
+            Hash.ZERO,
+            view.totals(),
+            payer.getTime() - 1_000);
+    NodeId leader = cluster.waitForLeader(0);
+    cluster.listWatchtowers(1).forEach(Host::pause);
+    var _ = alice.sendBatch(leader, alice.signPipeline(Collections.nCopies(100, carol), 1));
+    simulation.runFor(Duration.ofSeconds(1));
+    var _ = alice.sendBatch(leader, alice.signPipeline(Collections.nCopies(1_000, carol), 1));
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(payer.decodeOutcome(expired, cluster.await(payer.send(leader, expired))))
+        .isInstanceOf(Outcome.Refused.class);
+    assertThat(
+            simulation
+                .getHost(leader)
+                .getMetrics()
+                .getValue("nereid_zone_submissions_total", "outcome", "overloaded"))
+        .isPositive();
   }
 
   @Test

@@ -235,6 +235,27 @@ class FairnessTest {
     assertThat(cluster.await(waiting)).hasSize(200).noneMatch(Outcome.Failed.class::isInstance);
   }
 
+  @Test
+  void waitingPaymentsAreFinalOnceAfterBothLeadersFail() {
+    List<Submission> pipeline = heavyUser.signPipeline(Collections.nCopies(300, merchant), 1);
+    NodeId leader = cluster.waitForLeader(0);
+    cluster.listWatchtowers(1).forEach(Host::pause);
+    var _ = heavyUser.sendBatch(leader, pipeline.subList(0, 100));
+    simulation.runFor(Duration.ofSeconds(1));
+    var _ = heavyUser.sendBatch(leader, pipeline.subList(100, pipeline.size()));
+    simulation.runFor(Duration.ofMillis(100));
+    simulation.getHost(cluster.waitForLeader(1)).losePower();
+    simulation.getHost(leader).losePower();
+    cluster.listWatchtowers(1).forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    for (int from = 0; from < pipeline.size(); from += 100) {
+      assertThat(submitBatch(heavyUser, pipeline.subList(from, from + 100)))
+          .allMatch(Outcome.Final.class::isInstance);
+    }
+    assertThat(merchant.readBalance()).isEqualTo(301);
+  }
+
   private List<Account> openChannelsUntilRefused(Account sender, int zone, long amount) {
     List<Account> opened = new ArrayList<>();
     while (true) {

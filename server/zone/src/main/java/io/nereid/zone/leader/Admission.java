@@ -145,14 +145,13 @@ final class Admission {
     Transfer terms = submission.terms();
     Channel channel = state.findChannel(terms.sender().key());
     boolean isResubmission = channel != null && terms.sequence() <= channel.sequence();
-    if (isResubmission
-        ? !hasLookupCapacity
-        : channel != null && followsShedTransfer(terms, channel)) {
+    // Neither a lookup nor the refusal of an expired transfer adds to a link or a table.
+    boolean needsShare = !isResubmission && clock.getTime() <= terms.expiresAt();
+    if ((isResubmission && !hasLookupCapacity)
+        || (needsShare && channel != null && followsShedTransfer(terms, channel))) {
       rejections.reject(replies.track(reply));
       return;
     }
-    // Neither a lookup nor the refusal of an expired transfer adds to a link or a table.
-    boolean needsShare = !isResubmission && clock.getTime() <= terms.expiresAt();
     if (needsShare
         && (refusalShares.isShareUsed(terms.sender()) || !fairQueue.hasCapacity(terms))) {
       shedRequest(reply);
