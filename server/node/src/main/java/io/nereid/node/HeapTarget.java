@@ -29,9 +29,9 @@ final class HeapTarget {
                     .ifPresent(HeapTarget::followLiveData));
   }
 
-  /** Half of the configured target stays free for the young generation. */
+  /** A collection's cost does not depend on the garbage, so its room grows with the live data. */
   static long computeTarget(long configuredBytes, long liveBytes, long maxBytes) {
-    return Math.clamp(liveBytes + liveBytes / 8 + configuredBytes / 2, configuredBytes, maxBytes);
+    return Math.clamp(2 * liveBytes, configuredBytes, maxBytes);
   }
 
   private static void followLiveData(MemoryPoolMXBean oldGeneration) {

@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapTargetTest {
   @ParameterizedTest
-  @CsvSource({"0, 1000", "440, 1000", "1600, 2300", "3600, 4000"})
+  @CsvSource({"0, 1000", "500, 1000", "1600, 3200", "3600, 4000"})
   void followsTheLiveDataBetweenTheConfiguredTargetAndTheLimit(long liveBytes, long expected) {
     assertThat(HeapTarget.computeTarget(1_000, liveBytes, 4_000)).isEqualTo(expected);
   }

@@ -198,8 +198,7 @@ final class Admission {
 
   /** Returns those of {@code verified}, and of the held requests, that the next batch may hold. */
   List<Request> admit(List<Request> verified, long batchTime, int maxCount) {
-    state.prefetchChannels(
-        verified.stream().map(request -> request.terms().sender().key()).toList());
+
     refusalShares.removeExpired(batchTime);
     List<Request> admitted = new ArrayList<>(verified.size());
     for (Request first : verified) {
