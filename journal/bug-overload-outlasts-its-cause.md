@@ -21,3 +21,5 @@ build has [met that limit](fairness.md): three JVMs and their compilers share on
 moment, and the slowest payment took 118 ms instead of about 35. No collection ran then. The likely cause is that `HistoryIndex.startFlush` allocates the next table, about 35 MB, on the event loop. Allocating it on a worker was not tried.
 
 **Wrong guess.** That the disk was shared with other jobs: a probe beside the scenario saw no sync above 40 ms.
+
+**Since the [fair queue](admission.md)**, `hot-zone` has met its limit in one run on eight idle CPUs. With a load average of 30 to 90, the neighbors' p99 was 147 ms. `HotZoneIT` now runs it without the timing checks.
