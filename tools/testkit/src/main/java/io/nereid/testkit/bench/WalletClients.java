@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 /** The shoppers and the listening merchants of a run with {@code --clients wallets}. */
 record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder recorder)
     implements AutoCloseable {
-  /** Enough loops for a slow machine, on which a visit takes 2.5 ms. */
-  private static final int VISITS_PER_SECOND_PER_LOOP = 350;
+  /** Enough loops for a slow machine, on which a visit takes 4 ms. */
+  private static final int VISITS_PER_SECOND_PER_LOOP = 230;
 
   /** Returns once every merchant of the shard listens. {@code engine} has funded the accounts. */
   static WalletClients start(

@@ -230,9 +230,9 @@ final class PaymentDriver implements SubmissionPath.Receiver {
   }
 
   @Override
-  public void onUnsigned(Attempt attempt) {
+  public void onUnsigned(Attempt attempt, String reason) {
     if (attempt.state != Attempt.State.CLOSED) {
-      abandon(attempt, "backpressure", null);
+      abandon(attempt, reason, null);
       advanceSender(attempt.payment.sender());
     }
   }

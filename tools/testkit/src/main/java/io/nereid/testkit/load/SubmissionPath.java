@@ -9,7 +9,7 @@ interface SubmissionPath {
   /** Accepts each outcome of an attempt, a pending one too. */
   interface Receiver extends BiConsumer<Attempt, Outcome> {
     /** Reports that {@code attempt} will never be signed, since its shopper has left. */
-    void onUnsigned(Attempt attempt);
+    void onUnsigned(Attempt attempt, String reason);
 
     /** Reports the receipt of {@link #sendByWallet}, which was verified {@code ageNanos} ago. */
     void onWalletReceipt(Payment payment, Receipt receipt, long ageNanos);

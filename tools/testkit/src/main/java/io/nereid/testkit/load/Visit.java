@@ -31,6 +31,10 @@ final class Visit {
   private static final int VISITS_PER_HISTORY_READ = 5;
   private static final int HISTORY_LENGTH = 10;
   private static final Duration TIMEOUT = LoadEngine.PAYMENT_TIMEOUT;
+
+  /** A visit that its generator starts later is a miss, or the backlog would only grow. */
+  private static final Duration MAX_START_LATENESS = Duration.ofSeconds(5);
+
   private static final Duration BACKPRESSURE_TIMEOUT = Duration.ofSeconds(2);
 
   /** For what the SDK does not retry itself: its timeout, and a transfer that is out of order. */
@@ -47,6 +51,7 @@ final class Visit {
   private @Nullable Session session;
   private @Nullable Attempt currentAttempt;
   private boolean isFinished;
+  private String leaveReason = "";
   private int retryCount;
 
   /** The last state of the channel that its zone is known to have signed. */
@@ -69,6 +74,10 @@ final class Visit {
 
   private void connect() {
     if (isFinished) {
+      return;
+    }
+    if (context.loop().nanoTime() - sendTime > MAX_START_LATENESS.toNanos()) {
+      leave("generator_backlog");
       return;
     }
     NetworkClient network =
@@ -101,7 +110,7 @@ final class Visit {
   void pay(Attempt attempt) {
     if (isFinished) {
       // The shopper left while the engine replaced the first attempt.
-      context.listener().onUnsigned(attempt);
+      context.listener().onUnsigned(attempt, leaveReason);
       return;
     }
     currentAttempt = attempt;
@@ -118,9 +127,17 @@ final class Visit {
 
   private void leaveIfUnread(Attempt attempt) {
     if (currentAttempt == attempt && !firstRead.isDone()) {
-      context.listener().onUnsigned(attempt);
-      finish();
+      leave("backpressure");
     }
+  }
+
+  /** Ends a visit that has signed nothing. */
+  private void leave(String reason) {
+    leaveReason = reason;
+    if (currentAttempt != null) {
+      context.listener().onUnsigned(currentAttempt, reason);
+    }
+    finish();
   }
 
   private void sign(Attempt attempt) {

@@ -29,7 +29,7 @@ record VisitContext(
     /** {@code timing} is null unless the outcome, verified at {@code time}, is final. */
     void onOutcome(Attempt attempt, Outcome outcome, long time, @Nullable VisitTiming timing);
 
-    void onUnsigned(Attempt attempt);
+    void onUnsigned(Attempt attempt, String reason);
 
     void onWalletReceipt(Payment payment, Receipt receipt, long time);
 

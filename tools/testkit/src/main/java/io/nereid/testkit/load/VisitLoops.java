@@ -24,7 +24,7 @@ final class VisitLoops implements AutoCloseable {
   private static final double DECAY = 0.02;
 
   /** A loop that waits for a core is backlogged although its CPU time is low. */
-  private static final long MAX_START_WAIT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_START_WAIT_NANOS = Duration.ofMillis(100).toNanos();
 
   private final List<Member> members = new ArrayList<>();
   private long sampleTime = System.nanoTime();

@@ -194,8 +194,8 @@ final class VisitPath implements SubmissionPath, VisitContext.Listener {
   }
 
   @Override
-  public void onUnsigned(Attempt attempt) {
-    events.add(() -> receiver.onUnsigned(attempt));
+  public void onUnsigned(Attempt attempt, String reason) {
+    events.add(() -> receiver.onUnsigned(attempt, reason));
   }
 
   @Override
