@@ -27,7 +27,7 @@ public interface HttpClient {
   /** Sends {@code request} to {@code baseUrl}; {@code timeout} covers the whole exchange. */
   Cancellable send(String baseUrl, HttpRequest request, Duration timeout, Listener listener);
 
-  /** Returns false if a request to {@code baseUrl} must wait for the first connection to it. */
+  /** Returns false if no connection to {@code baseUrl} has an answer to its handshake yet. */
   default boolean isConnected(String baseUrl) {
     return true;
   }

@@ -17,6 +17,10 @@ final class HandshakeGate extends ChannelInboundHandlerAdapter {
     this.executor = executor;
   }
 
+  boolean hasDeferredInput() {
+    return deferredCount > 0;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (handshake.isDone() && deferredCount == 0) {

@@ -42,6 +42,12 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     TcpOptions.delayAcknowledgements(channel);
   }
 
+  /** Returns whether the server has answered the handshake, and this end has yet to continue. */
+  boolean isHandshakeDeferred() {
+    HandshakeGate gate = channel.pipeline().get(HandshakeGate.class);
+    return gate != null && gate.hasDeferredInput();
+  }
+
   /** Closes the connection without an event for its call. */
   void cancel() {
     if (call != null) {

@@ -89,12 +89,13 @@ final class HttpConnectionPool {
   }
 
   boolean isConnected() {
-    return connectionCount > connectingCount;
+    return connectionCount > connectingCount
+        || connections.stream().anyMatch(HttpClientConnection::isHandshakeDeferred);
   }
 
   /** A server that has yet to accept such a connection then saves its handshake. */
   void abortConnecting() {
-    if (waitingCalls.isEmpty() && !isConnected()) {
+    if (waitingCalls.isEmpty() && connectionCount == connectingCount) {
       isAborted = true;
       List.copyOf(connections).forEach(HttpClientConnection::close);
     }

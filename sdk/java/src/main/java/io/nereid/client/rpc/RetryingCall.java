@@ -44,14 +44,20 @@ final class RetryingCall<T> {
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
   /**
-   * A gateway that is slow to give a new connection its first answer is likely short of CPU, and
-   * would be as slow with the payment. After this time the call also asks the next gateway, and the
-   * client stays with the first that answers (journal/slow-gateways.md).
+   * A gateway that is slow to answer a handshake is likely short of CPU, and would be as slow with
+   * the payment. After this time the call also asks the next gateway, and the client stays with the
+   * first that answers (journal/slow-gateways.md).
    */
-  private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(150);
+  private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(200);
+
+  /** If its timer is later than this, the client itself may be what is slow. */
+  private static final Duration MAX_HEDGE_LATENESS = Duration.ofMillis(25);
 
   /** After the first hedge, if neither connection has opened. */
-  private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(850);
+  private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(800);
+
+  /** A gateway refuses a new connection by a reset, which cannot ask for a wait. */
+  private static final int RESET_DELAY_MILLIS = 250;
 
   private final EventLoop loop;
   private final HttpClient http;
@@ -92,7 +98,7 @@ final class RetryingCall<T> {
   CompletableFuture<T> start(Duration timeout) {
     deadlineTimer = loop.schedule(timeout, () -> failWithTimeout(timeout));
     if (!http.isConnected(servers.getUrl()) && servers.hedgesConnections()) {
-      hedgeTimer = loop.schedule(FIRST_HEDGE_DELAY, this::hedgeConnection);
+      scheduleHedge(FIRST_HEDGE_DELAY);
     }
     sendAttempt();
     result.whenComplete(
@@ -108,20 +114,32 @@ final class RetryingCall<T> {
     return result;
   }
 
+  private void scheduleHedge(Duration delay) {
+    long dueTime = loop.nanoTime() + delay.toNanos();
+    hedgeTimer =
+        loop.schedule(
+            delay,
+            () -> {
+              if (loop.nanoTime() - dueTime > MAX_HEDGE_LATENESS.toNanos()) {
+                scheduleHedge(delay);
+              } else {
+                hedgeConnection();
+              }
+            });
+  }
+
+  /** After any failure, the retries decide instead. */
   private void hedgeConnection() {
-    Attempt selected = attemptsByUrl.get(servers.getUrl());
-    if (selected == null
-        || selected.status != 0
-        || lastServerError != null
+    if (failureCount > 0
         || !servers.hedgesConnections()
-        || (isHedged && attemptsByUrl.keySet().stream().anyMatch(http::isConnected))) {
+        || attemptsByUrl.keySet().stream().anyMatch(http::isConnected)) {
       return;
     }
     if (!isHedged) {
       isHedged = true;
-      hedgeTimer = loop.schedule(SECOND_HEDGE_DELAY, this::hedgeConnection);
+      scheduleHedge(SECOND_HEDGE_DELAY);
     }
-    servers.skipServer(selected.url);
+    servers.skipServer(servers.getUrl());
     sendAttempt();
   }
 
@@ -179,19 +197,16 @@ final class RetryingCall<T> {
     int excessFailures =
         failureCount - Math.min(servers.getUrls().size() - 1, MAX_IMMEDIATE_RETRIES);
     setTimer(
-        hasOtherServer && excessFailures <= 0
+        hasOtherServer && excessFailures <= 0 && overloadCount <= 1
             ? Duration.ZERO
             : servers.getBackoff().computeDelay(excessFailures, retryAfterMillis, loop.getRandom()),
         this::sendAttempt);
   }
 
-  private int computeRetryAfterMillis(ApiError error) {
-    int requested = error.retryAfterMillis();
-    if (error.code() != ErrorCode.OVERLOADED) {
-      return requested;
-    }
-    long doubled = (long) requested << Math.min(overloadCount++, Short.SIZE);
-    return Math.max(requested, (int) Math.min(doubled, MAX_OVERLOAD_DELAY_MILLIS));
+  /** Counts a refusal for overload, and returns the least wait after it. */
+  private int recordOverload(int requestedMillis) {
+    long doubled = (long) requestedMillis << Math.min(overloadCount++, Short.SIZE);
+    return Math.max(requestedMillis, (int) Math.min(doubled, MAX_OVERLOAD_DELAY_MILLIS));
   }
 
   private void setTimer(Duration delay, Runnable task) {
@@ -208,7 +223,7 @@ final class RetryingCall<T> {
     private Cancellable exchange = () -> {};
     private long lastActivityTime = loop.nanoTime();
     private int status;
-    private int headerDelayMillis;
+    private int retryAfterMillis;
 
     Attempt(String url) {
       this.url = url;
@@ -221,7 +236,7 @@ final class RetryingCall<T> {
       if (status / 100 == 2) {
         reader = readerFactory.apply(headers);
       } else {
-        headerDelayMillis = RetryAfter.parseMillis(headers);
+        retryAfterMillis = RetryAfter.parseMillis(headers);
       }
     }
 
@@ -254,8 +269,10 @@ final class RetryingCall<T> {
 
     @Override
     public void onFailure(IOException cause) {
-      // Otherwise each client that a gateway sheds would also read the ledger's head.
-      if (!isSilentFor(MIN_REPORTED_SILENCE) && !(cause instanceof HandshakeException)) {
+      if (cause instanceof HandshakeException) {
+        // Not an outage, or each client that a gateway sheds would also read the ledger's head.
+        retryAfterMillis = recordOverload(RESET_DELAY_MILLIS);
+      } else if (!isSilentFor(MIN_REPORTED_SILENCE)) {
         servers.setRefused(true);
       }
       fail(Futures.describeFailure(cause));
@@ -272,7 +289,12 @@ final class RetryingCall<T> {
     private void handleError(ApiError error) {
       servers.setRefused(error.code() == ErrorCode.UNAVAILABLE);
       if (servers.reportError(url, error)) {
-        scheduleRetry(url, describeError(error), computeRetryAfterMillis(error));
+        scheduleRetry(
+            url,
+            describeError(error),
+            error.code() == ErrorCode.OVERLOADED
+                ? recordOverload(error.retryAfterMillis())
+                : error.retryAfterMillis());
         lastServerError = lastFailure;
       } else {
         result.completeExceptionally(new ApiException(error));
@@ -296,7 +318,7 @@ final class RetryingCall<T> {
       exchange.cancel();
       if (!result.isDone()) {
         servers.reportFailure(url);
-        scheduleRetry(url, failure, headerDelayMillis);
+        scheduleRetry(url, failure, retryAfterMillis);
       }
     }
   }

@@ -8,6 +8,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,7 +40,7 @@ class HedgingTest {
     Duration elapsed = fetch(10_000, 20);
     fetch(20);
 
-    assertThat(elapsed).isLessThan(Duration.ofMillis(200));
+    assertThat(elapsed).isLessThan(Duration.ofMillis(250));
     assertThat(requestedUrls.get(2)).isEqualTo(requestedUrls.get(1));
     assertThat(abortedUrls).containsExactly(requestedUrls.get(0));
   }
@@ -59,6 +60,24 @@ class HedgingTest {
     fetch(3_000);
 
     assertThat(requestedUrls).containsExactly(requestedUrls.get(0), requestedUrls.get(0));
+  }
+
+  @Test
+  void waitsForASlowFirstAnswerAfterAQuickHandshake() {
+    loop.schedule(Duration.ofMillis(20), () -> connectedUrls.add(requestedUrls.getFirst()));
+    fetch(3_000);
+
+    assertThat(requestedUrls).hasSize(1);
+  }
+
+  @Test
+  void doesNotBlameTheGatewayForItsOwnPause() {
+    Host client = cluster.getClientHost();
+    simulation.schedule(Duration.ofMillis(50), client::pause);
+    simulation.schedule(Duration.ofMillis(400), client::resume);
+    fetch(450);
+
+    assertThat(requestedUrls).hasSize(1);
   }
 
   /** Makes one call, whose requests take {@code responseMillis}, and returns its duration. */

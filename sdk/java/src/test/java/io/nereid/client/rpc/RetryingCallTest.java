@@ -6,15 +6,18 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Simulation;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -62,18 +65,29 @@ class RetryingCallTest {
     assertThat(waits).isNotEmpty().allMatch(wait -> wait >= 3_000 && wait <= 6_000);
   }
 
-  /** Returns the intervals between the requests of a call that gets one response for 30 s. */
+  @Test
+  void treatsAResetHandshakeAsAnOverload() {
+    IOException reset = new HandshakeException(new IOException("reset"));
+
+    assertThat(measureWaitMillis(listener -> listener.onFailure(reset))).hasSizeBetween(8, 17);
+  }
+
   private List<Long> measureWaitMillis(int status, String retryAfter, byte[] body) {
+    return measureWaitMillis(
+        listener -> {
+          listener.onHeaders(status, Map.of("retry-after", retryAfter));
+          listener.onData(body);
+          listener.onEnd();
+        });
+  }
+
+  /** Returns the intervals between the requests of a call that gets one response for 30 s. */
+  private List<Long> measureWaitMillis(Consumer<HttpClient.Listener> response) {
     List<Long> times = new ArrayList<>();
     HttpClient http =
         (_, _, _, listener) -> {
           times.add(loop.nanoTime());
-          loop.execute(
-              () -> {
-                listener.onHeaders(status, Map.of("retry-after", retryAfter));
-                listener.onData(body);
-                listener.onEnd();
-              });
+          loop.execute(() -> response.accept(listener));
           return () -> {};
         };
     CompletableFuture<Integer> result =
