@@ -213,6 +213,24 @@ class GatewayIT {
         .isGreaterThan(first.getCreationTime());
   }
 
+  @Test
+  void answersAnOpenRequestBeforeItExitsAtSigterm() throws Exception {
+    // The gateway waits 500 ms for the ledger before it answers with its status.
+    cluster.pause(NodeId.LEDGER);
+    try (SSLSocket socket =
+        (SSLSocket) createTls().getSocketFactory().createSocket(url.getHost(), url.getPort())) {
+      socket.getOutputStream().write("GET /v1/status HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+
+      cluster.stop(GATEWAY);
+
+      assertThat(socket.getInputStream().readAllBytes()).asString().startsWith("HTTP/1.1 200");
+    } finally {
+      cluster.resume(NodeId.LEDGER);
+      cluster.restart(GATEWAY);
+      cluster.waitUntilReady();
+    }
+  }
+
   private static int getStatusFor(HttpClient client, String forwardedFor) throws Exception {
     return send(client, createRequest("/v1/time").header("x-forwarded-for", forwardedFor))
         .statusCode();

@@ -346,13 +346,20 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Closes this connection unless a response is due, or a request may be on its way. */
-  void drain(long now, Duration minIdleTime) {
-    boolean isIdle = exchange == null && now - waitingSince >= minIdleTime.toNanos();
-    if (!isClosing && (http2Streams != null || streamSlotCount > 0)) {
+  /** Returns false while a response is due, or a request may be on its way. */
+  boolean isDrainable(long now, Duration minIdleTime) {
+    boolean isIdle =
+        exchange == null
+            && !(channel instanceof Http2StreamChannel)
+            && now - waitingSince >= minIdleTime.toNanos();
+    return !isClosing && (isIdle || http2Streams != null || streamSlotCount > 0);
+  }
+
+  void closeForDrain() {
+    if (http2Streams != null || streamSlotCount > 0) {
       isClosing = true;
       channel.close(); // HTTP/2 sends a GOAWAY, and then waits for its open streams.
-    } else if (isIdle && !(channel instanceof Http2StreamChannel)) {
+    } else {
       closeWhenFlushed();
     }
   }

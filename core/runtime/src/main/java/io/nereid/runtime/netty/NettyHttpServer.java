@@ -39,7 +39,10 @@ public final class NettyHttpServer {
   /** During a drain, a connection that has been idle for less may get one more response. */
   private static final Duration MAX_DRAIN_IDLE_TIME = Duration.ofSeconds(1);
 
-  private static final Duration DRAIN_PERIOD = Duration.ofMillis(50);
+  private static final Duration DRAIN_PERIOD = Duration.ofMillis(10);
+
+  /** Closing all streams in one task would delay the open payments by seconds. */
+  private static final int MAX_CLOSES_PER_PERIOD = 512;
 
   /** Bounds the descriptors beyond the limit while another loop has yet to close its own. */
   private static final int MAX_PENDING_EVICTIONS = 64;
@@ -154,7 +157,11 @@ public final class NettyHttpServer {
   void drain(Runnable onDone) {
     isDraining = true;
     long now = loop.nanoTime();
-    List.copyOf(connections).forEach(connection -> connection.drain(now, MAX_DRAIN_IDLE_TIME));
+    connections.stream()
+        .filter(connection -> connection.isDrainable(now, MAX_DRAIN_IDLE_TIME))
+        .limit(MAX_CLOSES_PER_PERIOD)
+        .toList()
+        .forEach(HttpServerConnection::closeForDrain);
     if (connections.isEmpty()) {
       onDone.run();
     } else {

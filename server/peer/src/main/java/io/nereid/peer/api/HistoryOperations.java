@@ -18,7 +18,7 @@ import java.util.List;
 /** The reads of a channel's history, which leaders and watchtowers serve, with the ids 20 to 39. */
 public final class HistoryOperations {
   public static final Operation<PageRead, StatePage> READ_STATES =
-      Operation.of(20, Priority.HISTORY, PageRead.class, StatePage.class)
+      Operation.of(20, Priority.READ, PageRead.class, StatePage.class)
           .withRoute(
               "GET",
               "/v1/channels/{address}/states",
@@ -26,7 +26,7 @@ public final class HistoryOperations {
               PageRead::parseStates);
 
   public static final Operation<PageRead, CreditPage> READ_CREDITS =
-      Operation.of(21, Priority.HISTORY, PageRead.class, CreditPage.class)
+      Operation.of(21, Priority.READ, PageRead.class, CreditPage.class)
           .withRoute(
               "GET",
               "/v1/channels/{address}/credits",
