@@ -26,15 +26,15 @@ With 32 gateways and 9 groups, each of 288 links carries 104 payments and 230 re
 | --- | --- | --- |
 | One for each call | 334 | 0 |
 | Everything waits for a tick of 2 ms, as before | 243 | 1 ms |
-| **Payments leave at once, and reads wait for one or for a tick of 5 ms** | About 215 | 0 |
-| The same with 8 ms | About 185 | 0, and reads wait longer |
+| Payments leave at once, and reads wait for one or for a tick of 5 ms | About 215 | 0 |
+| **The same with 10 ms** | About 180 | 0, and reads wait 3.5 ms each way |
 
-The first guess was that a tick would remove most packets. The links are too many for that: the number of gateway processes matters more than the tick. Reads wait only above 2,000 items a second,
-so an idle network answers as fast as before.
+The first guess was that a tick would remove most packets. The links are too many for that: the number of gateway processes matters more than the tick. Reads wait only above 500 items a second,
+so an idle network answers as fast as before. That threshold was 2,000 at first. At 18,000 visits a second a gateway had 1,900, held nothing back, and sent 2.7 messages a visit.
 
 ## Result
 
-One run each at full size, 30,000 visits a second offered, with other changes in between: gateways sent 0.9 messages a payment, where 38d83f2c had sent 3.5 at half the rate. The CPU time that this
+One run each at full size, 30,000 visits a second offered, with other changes in between: gateways sent 0.9 messages a payment with a tick of 5 ms, while starved loops batched by themselves, where 38d83f2c had sent 3.5 at half the rate. The CPU time that this
 change saves by itself was not measured.
 
 ## Side effects

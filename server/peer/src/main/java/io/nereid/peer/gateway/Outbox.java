@@ -16,10 +16,10 @@ import java.util.function.BiConsumer;
  * event loop.
  */
 public final class Outbox<T> {
-  static final Duration TICK = Duration.ofMillis(5);
+  static final Duration TICK = Duration.ofMillis(10);
 
   /** Below this rate, waiting would add latency and save little. */
-  static final int MIN_ITEMS_PER_TICK = 10;
+  static final int MIN_ITEMS_PER_TICK = 5;
 
   private static final Duration RATE_WINDOW = Duration.ofMillis(100);
 
