@@ -19,7 +19,8 @@ One signal decides: the share of time in which the loops do not wait for events,
 The limit is the recent rate of accepts, times 92% over the saturation. In `AcceptPacerTest`'s model of one loop at three times its capacity, the goodput stays above 90% and the queue below 20 ms.
 
 **Resets or the backlog.** A reset moves a visit to another gateway at once, which is right if one gateway is slow. If all are, each reset costs four packets and comes back, while a full backlog drops one SYN. So a listener
-resets what has waited 100 ms, up to two for each admission, and beyond that only waits for 5 s.
+resets what has waited 100 ms, within a budget, and beyond that only waits for 5 s. The first budget was two resets for each admission. At full size on slow hosts, where every gateway was saturated, that allowed
+19,000 resets a second, and clients' retries took the packets that payments needed. It is now one for ten admissions, after a burst of 1,024.
 
 ## Measured
 

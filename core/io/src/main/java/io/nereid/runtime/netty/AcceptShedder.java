@@ -16,15 +16,16 @@ final class AcceptShedder {
   static final Duration SUSPENSION = Duration.ofSeconds(5);
 
   /** Empties a full backlog. */
-  static final int MAX_BURST = 2_048;
+ static final int MAX_BURST = 1_024;
 
-  private static final int RESETS_PER_ADMISSION = 2;
+  /** A reset costs four packets, and its client comes back. */
+ private static final double RESETS_PER_ADMISSION = 0.1;
 
   private final LongSupplier clock;
   private boolean isBehind;
   private long behindSince;
   private long resumeTime;
-  private int budget = MAX_BURST;
+  private double budget = MAX_BURST;
   private long resetCount;
 
   AcceptShedder(LongSupplier clock) {

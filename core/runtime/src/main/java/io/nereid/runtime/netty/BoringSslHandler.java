@@ -4,6 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -147,13 +148,16 @@ final class BoringSslHandler extends ChannelDuplexHandler {
     heldInput = held;
     boolean needsIdentity = !hasIdentity;
     hasIdentity = true;
+    Channel channel = context.channel();
     offloader.offload(
         () -> {
-          if (needsIdentity) {
+          // A client that has tried two gateways resets the slower connection.
+          boolean isAwaited = channel.isOpen();
+          if (needsIdentity && isAwaited) {
             tlsContext.setIdentity(ownedSsl);
           }
-          Decrypted result =
-              decrypt(ownedSsl, ownedBio, SCRATCH.get(), Unpooled.wrappedBuffer(input));
+          ByteBuf hello = isAwaited ? Unpooled.wrappedBuffer(input) : Unpooled.EMPTY_BUFFER;
+          Decrypted result = decrypt(ownedSsl, ownedBio, SCRATCH.get(), hello);
           return () -> {
             heldInput = null;
             if (ssl == 0) {

@@ -36,14 +36,14 @@ class AcceptShedderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, true", "5, false"})
-  void suspendsItselfIfTheResetsFarExceedTheAdmissions(int resetsPerAdmission, boolean isShedding) {
+  @CsvSource({"20, true", "2, false"})
+ void suspendsItselfUnlessTheResetsAreFewBesideTheAdmissions(int admissionsPerReset, boolean isShedding) {
     shedder.recordPause();
     time.addAndGet(AcceptShedder.MAX_WAIT.toNanos());
 
-    for (int count = 0; count < AcceptShedder.MAX_BURST && shedder.isShedding(); count++) {
-      shedder.recordAdmission();
-      IntStream.range(0, resetsPerAdmission).forEach(_ -> shedder.recordReset());
+    for (int count = 0; count < 10 * AcceptShedder.MAX_BURST && shedder.isShedding(); count++) {
+      IntStream.range(0, admissionsPerReset).forEach(_ -> shedder.recordAdmission());
+ shedder.recordReset();
     }
 
     assertThat(shedder.isShedding()).isEqualTo(isShedding);
