@@ -20,7 +20,8 @@ scheduler time slices. **These runs do not show that the new layout is cheaper.*
   and the next gets only the rest. Busy time includes preemption, since a starved loop queues as a full one does.
 - **A worker for each handshake costs 60 to 80 µs**, for two wake-ups and cold caches. The loop now runs up to two handshakes itself, after the iteration's input, tasks and writes, and passes more to workers in batches.
   A busy loop collects more in each iteration, so it offloads by itself. A payment can so wait for two handshakes, about 0.3 ms with a P-256 key.
-- Polling in ticks showed no gain here, and adds to every payment twice. It was not kept.
+- **Polling once a millisecond could not be measured here**: the starved loops woke under 450 times a second anyway, and a run at 615 visits a second gave 756 µs with it and 724 without. It is on above 15% utilization,
+  because a prototype gained 51 µs by it, and because loops at full size were idle half of the time. It adds about 1 ms to a payment.
 
 | JVM, 810 visits a second each, load 101 | µs a visit |
 | --- | --- |
@@ -37,12 +38,23 @@ samples at full size, and now skips the streams. Encoding a credit in a nested b
 
 The certificate cannot be set once for a context: netty-tcnative refuses that with BoringSSL.
 
+## At full size
+
+Single runs of the merged loop, before the polling, on hosts that lost up to 2.3 of 4 cores, where one signature verification took 38 to 45 µs instead of 30.
+
+| Offered a second | µs a visit | Threads waiting for a core | Packets a visit |
+| --- | --- | --- | --- |
+| 18,000 | 1,088 | 0.7 | 24 |
+| 30,000, which collapsed | 1,100 | 4.2 | 29 |
+
+**The target of 600 µs is missed, and these runs show no gain over the 849 µs on better hosts.** Both include the connections that clients opened twice.
+
 ## What remains
 
 The profile is flat: compiled Java 39%, the kernel 23%, BoringSSL 23%, the JVM 8% and libc 6%. Within Java, parsing a submission is 10% and converting results to JSON 9%.
 
-A visit had 26 packets at full size, against the 12.4 and 2 of a fast one. A kernel sends an acknowledgement of its own for every request whose answer takes over 40 ms, and Linux cannot raise that limit, so
-most of the excess probably falls only with the latency. No capture confirmed that. Keep-alives of 400,000 streams add 1.3 a visit.
+A capture at 18,000 a second had, for each visit, 12 packets that it needs, 2.7 delayed acknowledgements, 2 on streams and over 3 to peers. A kernel sends an acknowledgement of its own for every request whose answer takes
+over 40 ms, and Linux cannot raise that limit, so those fall only with the latency. Keep-alives of 400,000 streams add 1.3 packets a visit at 30,000 a second.
 
 ## The busiest merchant's stream
 

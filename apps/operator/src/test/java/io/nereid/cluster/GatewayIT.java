@@ -219,7 +219,9 @@ class GatewayIT {
     cluster.pause(NodeId.LEDGER);
     try (SSLSocket socket =
         (SSLSocket) createTls().getSocketFactory().createSocket(url.getHost(), url.getPort())) {
-      socket.getOutputStream().write("GET /v1/status HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      socket
+          .getOutputStream()
+          .write("GET /v1/status HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
 
       cluster.stop(GATEWAY);
 

@@ -16,10 +16,10 @@ final class AcceptShedder {
   static final Duration SUSPENSION = Duration.ofSeconds(5);
 
   /** Empties a full backlog. */
- static final int MAX_BURST = 1_024;
+  static final int MAX_BURST = 1_024;
 
   /** A reset costs four packets, and its client comes back. */
- private static final double RESETS_PER_ADMISSION = 0.1;
+  private static final double RESETS_PER_ADMISSION = 0.1;
 
   private final LongSupplier clock;
   private boolean isBehind;

@@ -6,30 +6,44 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the time that an event loop does not spend waiting for events. Unlike CPU time, that
- * includes the time for which the loop's thread was preempted.
+ * includes the time for which the loop's thread was preempted. It can also space the loop's polls.
  */
 final class TimedIoHandler implements IoHandler {
   private final IoHandler target;
   private final AtomicLong busyNanos;
+  private final AtomicLong pollIntervalNanos;
   private final Context context = new Context();
   private long returnTime = System.nanoTime();
 
-  /** Adds to {@code busyNanos} in each iteration. */
-  TimedIoHandler(IoHandler target, AtomicLong busyNanos) {
+  /** When the last poll returned its events. */
+  private long pollTime = returnTime;
+
+  /** Adds to {@code busyNanos}, and reads {@code pollIntervalNanos}, in each iteration. */
+  TimedIoHandler(IoHandler target, AtomicLong busyNanos, AtomicLong pollIntervalNanos) {
+    this.pollIntervalNanos = pollIntervalNanos;
     this.target = target;
     this.busyNanos = busyNanos;
   }
 
   @Override
   public int run(IoHandlerContext loopContext) {
-    busyNanos.addAndGet(System.nanoTime() - returnTime);
+    long now = System.nanoTime();
+    busyNanos.addAndGet(now - returnTime);
+    long remainingNanos = pollIntervalNanos.get() - (now - pollTime);
+    if (remainingNanos > 0 && loopContext.canBlock()) {
+      LockSupport.parkNanos(remainingNanos);
+    }
     context.loopContext = loopContext;
+    context.activeNanos = 0;
     int eventCount = target.run(context);
     returnTime = System.nanoTime();
+    busyNanos.addAndGet(context.activeNanos);
+    pollTime = returnTime - context.activeNanos;
     return eventCount;
   }
 
@@ -64,8 +78,9 @@ final class TimedIoHandler implements IoHandler {
     return target.isCompatible(handleType);
   }
 
-  private final class Context implements IoHandlerContext {
+  private static final class Context implements IoHandlerContext {
     @Nullable IoHandlerContext loopContext;
+    long activeNanos;
 
     @Override
     public boolean canBlock() {
@@ -88,8 +103,8 @@ final class TimedIoHandler implements IoHandler {
     }
 
     @Override
-    public void reportActiveIoTime(long activeNanos) {
-      busyNanos.addAndGet(activeNanos);
+    public void reportActiveIoTime(long nanos) {
+      activeNanos += nanos;
     }
   }
 }

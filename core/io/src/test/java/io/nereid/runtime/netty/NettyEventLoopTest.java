@@ -21,6 +21,24 @@ class NettyEventLoopTest {
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 
   @Test
+  void spacesItsPollsWithoutCountingTheSleepAsBusy() throws InterruptedException {
+    try (NettyEventLoop spaced = NettyEventLoop.start("spaced", 1, Throwable::printStackTrace)) {
+      Duration interval = Duration.ofMillis(400);
+      spaced.setMinPollInterval(interval);
+      long startNanos = spaced.call(spaced::nanoTime);
+      long startBusyNanos = spaced.getBusyNanos();
+
+      for (int count = 0; count < 4; count++) {
+        Thread.sleep(50);
+        spaced.runAndWait(() -> {});
+      }
+
+      assertThat(spaced.nanoTime() - startNanos).isGreaterThan(interval.toNanos());
+      assertThat(spaced.getBusyNanos() - startBusyNanos).isLessThan(interval.toNanos() / 2);
+    }
+  }
+
+  @Test
   void runsWorkOffTheLoopAndCallbacksOnIt() throws Exception {
     loop.execute(
         () ->

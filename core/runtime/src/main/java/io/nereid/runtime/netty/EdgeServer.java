@@ -5,6 +5,7 @@ import io.nereid.runtime.metrics.Metrics;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -41,6 +42,12 @@ public final class EdgeServer {
   private static final int MIN_STREAM_RATE = 500;
 
   private static final int MIN_API_RATE = 100;
+
+  /** A wake-up costs more than most events do (journal/gateway-edge.md). */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+  /** A loop with less work would seldom find two events in one poll. */
+  private static final double MIN_POLLING_UTILIZATION = 0.15;
 
   /** One loop, and the routes of its clients. */
   public record Loop(NettyEventLoop loop, Router router) {}
@@ -135,6 +142,10 @@ public final class EdgeServer {
     long windowNanos = firstLoop.nanoTime() - windowStartTime;
     windowStartTime += windowNanos;
     balancer.endWindow(windowNanos);
+    for (int index = 0; index < loops.size(); index++) {
+      boolean isLoaded = balancer.getUtilization(index) >= MIN_POLLING_UTILIZATION;
+      loops.get(index).loop.setMinPollInterval(isLoaded ? POLL_INTERVAL : Duration.ZERO);
+    }
     api.pacer.endWindow(windowNanos, balancer.getSaturation());
     streams.pacer.endWindow(windowNanos, balancer.getSaturation());
   }

@@ -56,6 +56,11 @@ final class LoopBalancer {
     return saturation;
   }
 
+  /** Returns the share of the last window in which the loop {@code index} was busy. */
+  double getUtilization(int index) {
+    return loops.get(index).utilization;
+  }
+
   /** Must be called about every {@link #WINDOW}. */
   void endWindow(long windowNanos) {
     loops.forEach(loop -> loop.measureUtilization(windowNanos));

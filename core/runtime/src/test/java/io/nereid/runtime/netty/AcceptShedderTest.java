@@ -37,13 +37,14 @@ class AcceptShedderTest {
 
   @ParameterizedTest
   @CsvSource({"20, true", "2, false"})
- void suspendsItselfUnlessTheResetsAreFewBesideTheAdmissions(int admissionsPerReset, boolean isShedding) {
+  void suspendsItselfUnlessTheResetsAreFewBesideTheAdmissions(
+      int admissionsPerReset, boolean isShedding) {
     shedder.recordPause();
     time.addAndGet(AcceptShedder.MAX_WAIT.toNanos());
 
     for (int count = 0; count < 10 * AcceptShedder.MAX_BURST && shedder.isShedding(); count++) {
       IntStream.range(0, admissionsPerReset).forEach(_ -> shedder.recordAdmission());
- shedder.recordReset();
+      shedder.recordReset();
     }
 
     assertThat(shedder.isShedding()).isEqualTo(isShedding);
