@@ -22,6 +22,9 @@ and the leader records a change of 1% of the limit before it pays.
 Each server writes an amount when it has grown by 1% of the limit, after a minute, and at its stop: at most about 1,540 times a day for a key, with one revocation for each changed set bit. A payment that completes such a 1% waits for those revocations.
 A server that starts during an outage of its zone queues no payout of a limited key until the outage ends.
 
-**Open.** After a crash and a restore of the database and the wallets, the limit omits paid requests of the last minute, if they total less than 1% of it.
-`MerchantFaultsIT.dailyLimitCountsASmallRefundThatWasPaidJustBeforeACrash` is expected to fail. Two remedies were rejected by reasoning. Recording each payment would add several permanent revocations to each refund.
-Charging 1% at each start that follows no clean stop would refuse valid requests after an ordinary crash, and whenever a standby starts.
+**The last gap.** After a crash and a restore of the database and the wallets, the limit omitted paid requests of the last minute, if they totalled less than 1% of it. Two remedies were rejected by reasoning.
+Markers for each payment would add several permanent revocations to each refund. Charging 1% at each start that follows no clean stop would refuse valid requests after an ordinary crash, and whenever a standby starts.
+
+Each state already has 32 random bytes, its salt, which only the channel's readers see. A limited key's payment now carries that key's spending there, encrypted, so the record is atomic with the payment and costs no write.
+A server's start reads the chain backwards to the first payment whose outcome its database has, or to the start of the day. Usually that is one page of 16. It pays nothing before that read, which would end a later search too early.
+`MerchantFaultsIT.dailyLimitCountsASmallRefundThatWasPaidJustBeforeACrash` passes. A transfer that reaches the zone after that read, at most 10 s after the crash, is not counted until the next start.

@@ -487,9 +487,6 @@ class MerchantFaultsIT {
     assertThat(readSpendingAfterCrashAndRestore(List.of(600L, 300L))).isEqualTo(900);
   }
 
-  @ExpectedToFail(
-      value = "journal/bug-restore-resets-daily-limit.md",
-      withExceptions = AssertionError.class)
   @Test
   void dailyLimitCountsASmallRefundThatWasPaidJustBeforeACrash() throws IOException {
     assertThat(readSpendingAfterCrashAndRestore(List.of(600L, 9L))).isEqualTo(609);

@@ -1,5 +1,16 @@
 package io.nereid.merchant.leader;
 
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.Collection;
+import java.time.Instant;
+import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.Connection;
+import io.nereid.client.ChannelViewer;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.ApiKeys.LimitedKey;
@@ -17,7 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps in the zone what each API key has requested in a day, so that its limit holds if the
  * wallets are restored with the database. Markers cannot change, so an amount gets one for each of
- * its binary prefixes, and a read of one marker for each bit finds the highest amount. Thread-safe.
+ * its binary prefixes, and a read of one marker for each bit finds the highest amount. The
+ * paid requests since the last markers are in {@link SpendingSalts}. Thread-safe.
  */
 public final class KeySpending {
   private static final Logger LOG = LoggerFactory.getLogger(KeySpending.class);
@@ -26,16 +38,22 @@ public final class KeySpending {
   private static final int STEPS_PER_LIMIT = 100;
 
   private static final Duration MAX_DELAY = Duration.ofMinutes(1);
+  private static final Duration ZONE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The database usually knows one of the first few states. */
+  private static final int FIRST_PAGE_SIZE = 16;
 
   private record Export(Spending spending, long nanoTime) {}
 
   private final Database database;
   private final ZoneMarkers markers;
   private final ZoneMonitor zone;
+  private final ChannelViewer viewer;
   private final Map<String, Export> exportsByHash = new HashMap<>();
   private volatile boolean hasImported;
 
-  KeySpending(Database database, ZoneMarkers markers, ZoneMonitor zone) {
+  KeySpending(Database database, ZoneMarkers markers, ZoneMonitor zone, ChannelViewer viewer) {
+    this.viewer = viewer;
     this.database = database;
     this.markers = markers;
     this.zone = zone;
@@ -53,6 +71,8 @@ public final class KeySpending {
   boolean protectPayments() {
     try {
       if (!zone.isSealed()) {
+        // An outcome that the database records ends the search of a later import.
+        importSpending();
         exportSpending(false);
       }
       return true;
@@ -78,7 +98,9 @@ public final class KeySpending {
           marked.add(new Spending(hash, day, readAmount(hash, day, key.dailyLimit())));
         }
       }
-      database.call(sql -> new ApiKeys(sql).mergeSpending(marked));
+      List<Spending> saved = new ArrayList<>(marked);
+      saved.addAll(readPaidSpending(keys, day));
+      database.call(sql -> new ApiKeys(sql).mergeSpending(saved));
       marked.forEach(this::rememberExport);
     }
     hasImported = true;
@@ -104,6 +126,43 @@ public final class KeySpending {
         }
       }
     }
+  }
+
+  /**
+   * Returns each key's highest spending in the payments of {@code day} that the database lacks. It
+   * reads the state chain backwards: the database has counted whatever preceded an outcome in it.
+   */
+  private Collection<Spending> readPaidSpending(List<LimitedKey> keys, long day) {
+    SpendingSalts salts = new SpendingSalts(markers.signer());
+    Map<String, Spending> highest = new HashMap<>();
+    Connection connection = markers.connection();
+    ChannelReader reader =
+        connection.call(() -> connection.getNetwork().createReader(markers.signer().toCredentials()));
+    long last = connection.await(() -> reader.getView(ZONE_TIMEOUT)).sequence();
+    for (int size = FIRST_PAGE_SIZE; last > 0; last -= size, size = ChannelReader.MAX_PAGE_SIZE) {
+      List<StateRecord> page = new ArrayList<>();
+      viewer.iterate(Chain.STATES, Math.max(1, last - size + 1), last).forEachRemaining(page::add);
+      for (StateRecord record : page.reversed()) {
+        DebitEvidence debit = record.state().debit();
+        if (ApiKeys.toEpochDay(Instant.ofEpochMilli(debit.inclusion().header().time()).plus(MAX_DELAY)) < day
+            || (database.canStore(debit.terms().reference())
+                && database.call(sql -> new OutgoingPayments(sql).hasTransfer(debit.transfer())))) {
+          return highest.values();
+        }
+        for (LimitedKey key : keys) {
+          String hash = key.spending().secretHash();
+          salts
+              .readAmount(record.state().opening().salt(), hash, day)
+              .ifPresent(
+                  amount ->
+                      highest.merge(
+                          hash,
+                          new Spending(hash, day, amount),
+                          BinaryOperator.maxBy(Comparator.comparingLong(Spending::amount))));
+        }
+      }
+    }
+    return highest.values();
   }
 
   private long readAmount(String hash, long day, long limit) {

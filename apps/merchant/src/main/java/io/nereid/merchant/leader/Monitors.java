@@ -69,7 +69,7 @@ public final class Monitors implements AutoCloseable {
     runStep("revocation-monitor", mergeRevocations, new AtomicBoolean());
     startMonitor("revocation-monitor", mergeRevocations);
     this.guard = guard;
-    this.spending = new KeySpending(database, markers, zone);
+    this.spending = new KeySpending(database, markers, zone, viewer);
     runStep("spending-monitor", () -> mergeSpending(false), new AtomicBoolean());
     startMonitor("spending-monitor", () -> mergeSpending(false));
   }

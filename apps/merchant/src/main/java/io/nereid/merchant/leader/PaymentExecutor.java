@@ -1,5 +1,7 @@
 package io.nereid.merchant.leader;
 
+import io.nereid.client.wallet.TransferOptions;
+import io.nereid.client.Signer;
 import io.nereid.client.Connection;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Chain;
@@ -41,16 +43,18 @@ final class PaymentExecutor {
   private final ZoneMonitor zone;
   private final SealedPayments sealedPayments;
   private final LinkBreaker links;
+  private final SpendingSalts salts;
   private final CompletableFuture<?> indexing;
 
   PaymentExecutor(
-      AsyncWallet core, ReadCredentials owner, Connection connection, ZoneMonitor zone) {
+      AsyncWallet core, Signer signer, Connection connection, ZoneMonitor zone) {
+    this.salts = new SpendingSalts(signer);
     this.connection = connection;
     this.wallet = core;
     this.zone = zone;
     this.sealedPayments =
         new SealedPayments(
-            core, connection.call(() -> core.getNetwork().createWatchtowerReader(owner)), zone);
+            core, connection.call(() -> core.getNetwork().createWatchtowerReader(signer.toCredentials())), zone);
     // In a later task, since the wallet is still reporting the refusal.
     this.links =
         new LinkBreaker(key -> core.getNetwork().getLoop().execute(() -> core.abortPayment(key)));
@@ -71,6 +75,8 @@ final class PaymentExecutor {
         attempt.uncertainUntil() == 0 || attempt.uncertainUntil() < zone.getMinBlockTime();
     // A cancelled attempt signs nothing, but it finds what an earlier one has paid.
     long maxExpiry = attempt.cancelReason() != null ? 0 : attempt.maxExpiry();
+    TransferOptions options =
+        new TransferOptions(maxExpiry, attempt.spending() == null ? null : salts.createSalt(attempt.spending()));
     OutgoingPayment payment = attempt.payment();
     Payment.Key key = new Payment.Key(payment.recipient(), payment.reference());
     return connection.submit(
@@ -81,7 +87,7 @@ final class PaymentExecutor {
           if (!links.tryStartPayment(key)) {
             return CompletableFuture.completedFuture(deferPayment(payment, "link_down"));
           }
-          return sendPayment(payment, maxExpiry)
+          return sendPayment(payment, options)
               .whenComplete((result, _) -> links.finishPayment(key, result))
               .thenCompose(
                   result ->
@@ -95,13 +101,13 @@ final class PaymentExecutor {
         });
   }
 
-  private CompletableFuture<PaymentResult> sendPayment(OutgoingPayment payment, long maxExpiry) {
+  private CompletableFuture<PaymentResult> sendPayment(OutgoingPayment payment, TransferOptions options) {
     Long refundedSequence = payment.paymentSequence();
     if (refundedSequence == null) {
       return wallet.pay(
           wallet.validatePayment(
               new Payment(payment.recipient(), payment.amount(), payment.reference())),
-          maxExpiry,
+          options,
           TIMEOUT);
     }
     return new ChainSearch<>(wallet.getReader(), Chain.CREDITS)
@@ -112,7 +118,7 @@ final class PaymentExecutor {
                     Objects.requireNonNull(credits.getFirst().toReceipt()),
                     payment.amount(),
                     payment.id(),
-                    maxExpiry,
+                    options,
                     TIMEOUT));
   }
 

@@ -95,7 +95,7 @@ record Term(
           }
         });
     PaymentExecutor executor =
-        new PaymentExecutor(wallet, signer.toCredentials(), connection, zone);
+        new PaymentExecutor(wallet, signer, connection, zone);
     Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
     ZoneMarkers markers = new ZoneMarkers(connection, signer);

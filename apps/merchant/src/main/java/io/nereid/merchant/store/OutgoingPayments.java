@@ -1,5 +1,7 @@
 package io.nereid.merchant.store;
 
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.merchant.store.ApiKeys.Spending;
 import io.nereid.protocol.core.Address;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -21,16 +23,29 @@ public record OutgoingPayments(Sql sql) {
    * @param uncertainUntil the zone time until which a transfer of an earlier leader may pay it
    * @param cancelReason why it must not be paid any more, or null
    * @param isUnmarkedRetry whether a restore to its earlier failure would go unnoticed
+   * @param spending that of its API key, including this payment, if the key has a daily limit
    */
   public record Attempt(
       OutgoingPayment payment,
       long maxExpiry,
       long uncertainUntil,
       @Nullable String cancelReason,
-      boolean isUnmarkedRetry) {}
+      boolean isUnmarkedRetry,
+      @Nullable Spending spending) {}
 
   /** Identifies a refund, or all rows of a payout. */
   record RequestKey(String id, String kind) {}
+
+  /** Returns whether the table has recorded {@code transfer} as the outcome of a payment. */
+  public boolean hasTransfer(SignedTransfer transfer) {
+    return sql.queryFirst(
+            "SELECT 1 FROM outgoing_payments WHERE reference = ? AND recipient = ? AND status <> 'FAILED' AND transfer_id = ?",
+            _ -> true,
+            transfer.terms().reference(),
+            transfer.terms().recipient().toString(),
+            transfer.id().toString())
+        .isPresent();
+  }
 
   /**
    * Queues those of {@code payments} whose id and reference are unused, and returns their number.
@@ -108,7 +123,10 @@ public record OutgoingPayments(Sql sql) {
         WHERE (request_id, kind, row_index) IN (
           SELECT request_id, kind, row_index FROM outgoing_payments
           WHERE kind = ? AND due_at <= ? ORDER BY due_at, row_index LIMIT ?)
-        RETURNING *, (SELECT revoked FROM api_keys WHERE name = api_key) AS revoked
+        RETURNING *, (SELECT revoked FROM api_keys WHERE name = api_key) AS revoked,
+          (SELECT secret_hash FROM api_keys WHERE name = api_key AND daily_limit IS NOT NULL) AS limited_key_hash,
+          (SELECT spent_day FROM api_keys WHERE name = api_key) AS spent_day,
+          (SELECT spent_amount FROM api_keys WHERE name = api_key) AS spent_amount
         """,
         row ->
             new Attempt(
@@ -116,7 +134,13 @@ public record OutgoingPayments(Sql sql) {
                 maxExpiry,
                 row.getLong("uncertain_until"),
                 row.getBoolean("revoked") ? "api_key_revoked" : row.getString("cancel_reason"),
-                row.getBoolean("is_unmarked_retry")),
+                row.getBoolean("is_unmarked_retry"),
+                row.getString("limited_key_hash") == null
+                    ? null
+                    : new Spending(
+                        row.getString("limited_key_hash"),
+                        row.getLong("spent_day"),
+                        row.getLong("spent_amount"))),
         IN_FLIGHT,
         maxExpiry,
         kind.name(),

@@ -123,20 +123,16 @@ public final class AsyncWallet implements AutoCloseable {
 
   /** Like {@link #pay(Payment, Duration)}, for a payment that this wallet has validated. */
   public CompletableFuture<PaymentResult> pay(ValidPayment valid, Duration timeout) {
-    return pay(valid, Long.MAX_VALUE, timeout);
+    return pay(valid, TransferOptions.DEFAULT, timeout);
   }
 
-  /**
-   * Like {@link #pay(ValidPayment, Duration)}, but no transfer of this call is valid after the zone
-   * time {@code maxExpiry}, however long this process is paused. From then on, an unpaid payment is
-   * abandoned as expired.
-   */
+  /** Like {@link #pay(ValidPayment, Duration)}, with {@code options}. */
   public CompletableFuture<PaymentResult> pay(
-      ValidPayment valid, long maxExpiry, Duration timeout) {
+      ValidPayment valid, TransferOptions options, Duration timeout) {
     Payment payment = valid.payment;
     return enqueue(
         payment,
-        new PaymentCall.Terms(payment.toKey().reference(), Long.MAX_VALUE, maxExpiry, null),
+        new PaymentCall.Terms(payment.toKey().reference(), Long.MAX_VALUE, options, null),
         null,
         timeout);
   }
@@ -149,7 +145,7 @@ public final class AsyncWallet implements AutoCloseable {
     String reference = validatePayment(payment).payment.toKey().reference();
     return enqueue(
         payment,
-        new PaymentCall.Terms(reference, Long.MAX_VALUE, Long.MAX_VALUE, null, true),
+        new PaymentCall.Terms(reference, Long.MAX_VALUE, TransferOptions.DEFAULT, null, true),
         null,
         timeout);
   }
@@ -161,7 +157,7 @@ public final class AsyncWallet implements AutoCloseable {
     requireValidRecipient(terms.merchant());
     return enqueue(
         Payment.fromInvoice(invoice),
-        new PaymentCall.Terms(terms.reference(), terms.expiresAt(), Long.MAX_VALUE, null),
+        new PaymentCall.Terms(terms.reference(), terms.expiresAt(), TransferOptions.DEFAULT, null),
         null,
         timeout);
   }
@@ -172,12 +168,12 @@ public final class AsyncWallet implements AutoCloseable {
    */
   public CompletableFuture<PaymentResult> refund(
       Receipt received, long amount, String key, Duration timeout) {
-    return refund(received, amount, key, Long.MAX_VALUE, timeout);
+    return refund(received, amount, key, TransferOptions.DEFAULT, timeout);
   }
 
-  /** Refunds with the {@code maxExpiry} of {@link #pay(ValidPayment, long, Duration)}. */
+  /** Like {@link #refund(Receipt, long, String, Duration)}, with {@code options}. */
   public CompletableFuture<PaymentResult> refund(
-      Receipt received, long amount, String key, long maxExpiry, Duration timeout) {
+      Receipt received, long amount, String key, TransferOptions options, Duration timeout) {
     Transfer original = received.terms();
     if (!original.recipient().equals(getAddress())) {
       throw new IllegalArgumentException(
@@ -187,7 +183,7 @@ public final class AsyncWallet implements AutoCloseable {
     requireValidRecipient(refund.recipient());
     return enqueue(
         refund,
-        new PaymentCall.Terms(refund.reference(), Long.MAX_VALUE, maxExpiry, received),
+        new PaymentCall.Terms(refund.reference(), Long.MAX_VALUE, options, received),
         network.verifyReceipt(received, timeout),
         timeout);
   }

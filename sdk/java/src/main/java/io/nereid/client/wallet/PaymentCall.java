@@ -15,18 +15,21 @@ final class PaymentCall {
    * What the transfer carries, and the conditions that are checked when it is signed.
    *
    * @param notAfter the zone time at which an invoice expires
-   * @param maxExpiry the call sends no transfer that is valid after this zone time
    * @param refunded for a refund, the receipt of the refunded payment
    * @param isNewReference the reference was generated for this call, so no earlier transfer has it
    */
   record Terms(
       String signedReference,
       long notAfter,
-      long maxExpiry,
+      TransferOptions options,
       @Nullable Receipt refunded,
       boolean isNewReference) {
-    Terms(String signedReference, long notAfter, long maxExpiry, @Nullable Receipt refunded) {
-      this(signedReference, notAfter, maxExpiry, refunded, false);
+    Terms(String signedReference, long notAfter, TransferOptions options, @Nullable Receipt refunded) {
+      this(signedReference, notAfter, options, refunded, false);
+    }
+
+    long maxExpiry() {
+      return options.maxExpiry();
     }
   }
 
