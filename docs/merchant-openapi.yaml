@@ -341,7 +341,7 @@ components:
       properties:
         sequence: { $ref: '#/components/schemas/Integer' }
         id: { type: string }
-        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_unmatched, deposit, invoice_expired, refund_final, refund_failed, payout_completed] }
+        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_unmatched, payment_unconfirmed, deposit, invoice_expired, refund_final, refund_failed, payout_completed] }
         invoice: { $ref: '#/components/schemas/Invoice' }
         payment: { $ref: '#/components/schemas/Payment' }
         refund: { $ref: '#/components/schemas/OutgoingPayment' }

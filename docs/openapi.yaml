@@ -507,6 +507,7 @@ paths:
         - { name: id, in: query, description: A transfer's id., schema: { type: string } }
         - { name: reference, in: query, description: The first 100 transfers with the same canonical reference. Only for the owner's token., schema: { type: string } }
         - { name: receipts_from, in: query, description: 'The index of the first of up to 100 receipts, from 0, in the order of filing. Only for the owner''s token.', schema: { type: integer } }
+        - { name: transfers_from, in: query, description: 'The same for the terms of the filed transfers, with settled ones that have no receipt.', schema: { type: integer } }
         - { name: credit, in: query, description: With id and a delegate's token. The hexadecimal form of the credit's Countersignature., schema: { type: string } }
       responses:
         '200':

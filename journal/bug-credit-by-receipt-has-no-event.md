@@ -21,8 +21,14 @@ Listing only the terms was rejected: no signed event confirms them, so a forged 
 
 **Cost.** A second kind of record in the ledger's `transfers/`, at most 250,000 of them, and one more query for each batch of credits.
 
-**Open.** An unread credit of such a zone still has no event in these cases. `IncomingTransfersTest.servesACreditOfALostZoneThatHasNoReceipt` shows the first, and is expected to fail.
+**A credit without a receipt** still had no event: its [countersignature was lost](bug-lost-countersignature-unpaid.md), or its receipt was filed before both zones' books covered it.
+The ledger now also keeps the terms of a settled debit to a silent or sealed zone, and lists all of a payee's transfers. The server reports each one that has no other event as `payment_unconfirmed`.
 
-- Its [countersignature was lost](bug-lost-countersignature-unpaid.md), so no receipt exists.
-- Its receipt was filed before both zones' books covered it, or after the ledger had kept 250,000.
+Paying its invoice was rejected, for two reasons. The exit adds such a credit only to evidence that cannot contain it, so the merchant may never get the money. And a debit has no position in the credit chain, so one that the
+server had reported and pruned would become `payment_duplicate`, which a shop refunds. The new event moves nothing, so the ledger's unsigned terms are enough for it. The stored format did not change.
+`IncomingTransfersTest.servesACreditOfALostZoneThatHasNoReceipt` and `MerchantFallbackIT` test it.
+
+**Open.** An unread credit of such a zone still has no event in these cases, which have no test.
+
+- The ledger has already kept 250,000 receipts or transfers.
 - The server's wallet lacks the last reported credit and all later ones, or has pruned that credit and this one lies before the next that it keeps.

@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import io.nereid.protocol.evidence.DebitEvidence;
 import static io.nereid.cli.MerchantFixture.waitUntil;
 import static io.nereid.cli.MerchantServerIT.joinFields;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,12 +47,13 @@ class MerchantFallbackIT {
       Wallet neighbour = shop.createPayer("neighbour");
       Receipt readReceipt;
       try (MerchantServer _ = shop.startServer(shop.wallet, shop.database)) {
-        List.of("read", "matched", "in books", "above books")
+        List.of("read", "matched", "no receipt", "in books", "above books")
             .forEach(name -> shop.createInvoice(name, 10));
         readReceipt = payInvoice(payer, shop, "read");
         shop.waitForWebhooks("invoice_paid", 1);
       }
       Receipt matchedReceipt = payInvoice(payer, shop, "matched");
+      DebitEvidence debitWithoutReceipt = payInvoice(payer, shop, "no receipt").debit();
       Receipt unreadReceipt = payInvoice(payer, shop, "in books");
       waitForHead(
           connection,
@@ -78,21 +80,23 @@ class MerchantFallbackIT {
                       List.of(
                           new Claim.Received(readReceipt),
                           new Claim.Received(matchedReceipt),
-                          new Claim.Received(unreadReceipt)),
+                          new Claim.Received(unreadReceipt),
+                          new Claim.Payments(List.of(debitWithoutReceipt, readReceipt.debit()), List.of())),
                       Deadline.after(network.getLoop(), TIMEOUT)));
       // A crash between the matcher's commit and the recorder's leaves these rows.
       shop.database.call(
           sql ->
               sql.update(
-                  "UPDATE invoices SET status = 'PAID', payment_sequence = CASE reference WHEN 'matched' THEN 2 ELSE 4 END WHERE reference IN ('matched', 'above books')"));
+                  "UPDATE invoices SET status = 'PAID', payment_sequence = CASE reference WHEN 'matched' THEN 2 ELSE 5 END WHERE reference IN ('matched', 'above books')"));
 
       shop.startServer(shop.wallet, shop.database);
 
-      waitUntil(() -> listEvents(shop), events -> events.size() >= 4);
+      waitUntil(() -> listEvents(shop), events -> events.size() >= 5);
       List<String> expectedEvents =
           List.of(
               "invoice_paid read payment_received",
               "invoice_paid matched ledger_credit",
+              "payment_unconfirmed no receipt payment_received",
               "invoice_paid in books ledger_credit",
               "invoice_paid above books ledger_credit");
       assertThat(listEvents(shop)).containsExactlyInAnyOrderElementsOf(expectedEvents);
@@ -100,8 +104,11 @@ class MerchantFallbackIT {
 
       watchtowers.forEach(cluster::start);
 
-      waitUntil(() -> shop.get("/v1/status").get("credit_cursor").asLong(), cursor -> cursor == 4);
-      assertThat(listEvents(shop)).containsExactlyInAnyOrderElementsOf(expectedEvents);
+      waitUntil(() -> shop.get("/v1/status").get("credit_cursor").asLong(), cursor -> cursor == 5);
+      assertThat(listEvents(shop))
+          .hasSize(expectedEvents.size() + 1)
+          .containsAll(expectedEvents)
+          .endsWith("invoice_paid no receipt payment_received");
     }
   }
 

@@ -138,9 +138,17 @@ final class ClaimIntake {
 
   /**
    * Returns {@code result}, having kept the terms of the debits that a delivery may follow, and the
-   * other receipts of payees whose zone may be lost.
+   * other receipts and debits of payees whose zone may be lost.
    */
   private ClaimResult storeTransfers(Claim verified, ClaimResult result) {
+    // The payee must learn of a debit without a receipt, also if it cannot raise the exit.
+    if (verified instanceof Claim.Payments payments) {
+      ContractReader reader = chain.createReader();
+      payments.debits().stream()
+          .filter(debit -> !debit.terms().isWithdrawal() && !reader.isUnsettled(debit))
+          .filter(debit -> reader.isSilentOrSealed(debit.terms().recipient().zone()))
+          .forEach(chain.getTransfers()::addSettledTransfer);
+    }
     if (result.status() == ClaimResult.Status.QUEUED) {
       ContractReader reader = chain.createReader();
       listReceipts(verified)

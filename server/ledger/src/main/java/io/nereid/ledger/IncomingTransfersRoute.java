@@ -86,6 +86,8 @@ final class IncomingTransfersRoute
       return store.findById(query.id());
     } else if (query.reference() != null) {
       return store.findByReference(payee, query.reference());
+    } else if (query.transfersFrom() != null) {
+      return store.findTransfers(payee, query.transfersFrom());
     }
     return store.findReceipts(payee, Objects.requireNonNull(query.receiptsFrom()));
   }

@@ -1,5 +1,6 @@
 package io.nereid.ledger;
 
+import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.ledger.table.RowTable;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.api.CanonicalReferences;
@@ -20,7 +21,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The terms of the transfers that the ledger may deliver, and the receipts that may raise an exit
+ * The terms of the transfers that the ledger may deliver, and the debits and receipts that may raise an exit
  * from a lost zone, for their payees. Instructions omit the reference, and the contract never reads
  * this store. Owned by the event loop.
  */
@@ -28,7 +29,7 @@ final class TransferStore {
   /** Bounds an answer. Any payer can add a transfer with a reference. */
   private static final int MAX_MATCHES = 100;
 
-  /** Bounds the heap and the start's replay. Anyone can file old receipts. */
+  /** Bounds the heap and the start's replay. Anyone can file old receipts and debits. */
   private static final int MAX_RECEIPTS = 250_000;
 
   /** Exactly one component is present. */
@@ -42,7 +43,8 @@ final class TransferStore {
   /** The key is the hash of a recipient and a reference, and then the index of the match. */
   private final RowTable positionsByReference;
 
-  private final ReceiptIndex receipts;
+  private final PayeeIndex transfers;
+  private final PayeeIndex receipts;
 
   /** The tasks that wait for {@link #syncAndRun}, or null if none is in progress. */
   private @Nullable List<Runnable> deferredWriters;
@@ -52,7 +54,8 @@ final class TransferStore {
     TableSet tables = new TableSet(TableSet.Snapshot.EMPTY);
     this.positionsById = tables.openRowTable(2, 1);
     this.positionsByReference = tables.openRowTable(3, 1);
-    this.receipts = new ReceiptIndex(tables);
+    this.transfers = new PayeeIndex(tables);
+    this.receipts = new PayeeIndex(tables);
     this.log = RecordLog.open(loop, directory, identity);
     log.replay(0, (position, record) -> indexEntry(CODEC.decode(record), position));
   }
@@ -88,8 +91,20 @@ final class TransferStore {
     }
   }
 
+  /** Takes a transfer that both zones' books cover, whose receipt may be lost. */
+  void addSettledTransfer(DebitEvidence debit) {
+    if (transfers.getCount() < MAX_RECEIPTS) {
+      addTransfer(debit.transfer().id(), IncomingTransfer.of(debit));
+    }
+  }
+
+  /** Like {@link #findReceipts}, for the transfers. */
+  List<Long> findTransfers(Address payee, long fromIndex) {
+    return transfers.listPositions(payee, fromIndex, MAX_MATCHES);
+  }
+
   void addReceipt(Receipt receipt) {
-    if (receipts.getCount() < MAX_RECEIPTS && !receipts.contains(receipt)) {
+    if (receipts.getCount() < MAX_RECEIPTS && !receipts.contains(receipt.debit().transfer().id())) {
       appendEntry(new Entry(null, receipt));
     }
   }
@@ -123,7 +138,8 @@ final class TransferStore {
     if (entry.transfer != null) {
       indexTransfer(entry.transfer, position);
     } else {
-      receipts.addReceipt(Objects.requireNonNull(entry.receipt), position);
+      Receipt receipt = Objects.requireNonNull(entry.receipt);
+      receipts.addEntry(receipt.debit().transfer().id(), receipt.terms().recipient(), position);
     }
   }
 
@@ -139,6 +155,7 @@ final class TransferStore {
   private void indexTransfer(IncomingTransfer transfer, long position) {
     Hash id = transfer.computeId();
     positionsById.putRow(id.word0(), id.word1(), position);
+    transfers.addEntry(id, transfer.terms().recipient(), position);
     Hash key = hashReference(transfer.terms().recipient(), transfer.terms().reference());
     int matchCount = listMatches(key).size();
     if (matchCount < MAX_MATCHES) {

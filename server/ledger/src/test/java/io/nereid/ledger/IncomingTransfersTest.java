@@ -29,7 +29,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ledger keeps the terms of the transfers that it may deliver. Alice pays Bob. */
 class IncomingTransfersTest {
@@ -120,9 +119,6 @@ class IncomingTransfersTest {
   }
 
   /** The countersignature was lost, so a watchtower's claim of the debit stands in for it. */
-  @ExpectedToFail(
-      value = "journal/bug-credit-by-receipt-has-no-event.md",
-      withExceptions = AssertionError.class)
   @Test
   void servesACreditOfALostZoneThatHasNoReceipt() {
     DebitEvidence debit = signReceipt(bob).debit();
@@ -138,6 +134,13 @@ class IncomingTransfersTest {
     cluster.waitForBlocks(1);
 
     assertThat(listTransfers(signToken(bob, BOB, null), createQuery(debit))).isNotEmpty();
+    cluster.ledger.crash();
+    cluster.ledger.start();
+    cluster.waitForBlocks(1);
+    assertThat(listTransfers(signToken(bob, BOB, null), Map.of("transfers_from", "0")))
+        .containsExactly(IncomingTransfer.of(debit));
+    assertThat(listTransfers(signToken(bob, BOB, null), Map.of("transfers_from", "1"))).isEmpty();
+    assertThat(send(signDelegateToken(), Map.of("transfers_from", "0")).status()).isEqualTo(401);
   }
 
   private Receipt signReceipt(Address payee) {

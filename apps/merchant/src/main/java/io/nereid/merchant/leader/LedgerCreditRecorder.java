@@ -130,7 +130,7 @@ record LedgerCreditRecorder(
   }
 
   /** The fallback can freeze books that lack a reported credit, which the ledger then delivers. */
-  private Set<Hash> listReportedIds() {
+  Set<Hash> listReportedIds() {
     long cursor = lease.database().call(sql -> new Events(sql).readCursors()).creditCursor();
     return config
         .wallet()

@@ -56,10 +56,11 @@ record Term(
     workers.startWorker(
         "credit-recorder",
         new CreditRecorder(config, lease, matcher, deliveries, zone, eventSignal)::recordCredits);
+    LedgerCreditRecorder ledgerCredits =
+        new LedgerCreditRecorder(config, lease, feed.getConnection(), deliveries, zone, eventSignal);
+    workers.startWorker("ledger-credit-recorder", ledgerCredits::recordCredits);
     workers.startWorker(
-        "ledger-credit-recorder",
-        new LedgerCreditRecorder(config, lease, feed.getConnection(), deliveries, zone, eventSignal)
-            ::recordCredits);
+        "unconfirmed-payment-recorder", new UnconfirmedPaymentRecorder(ledgerCredits)::recordPayments);
     workers.startWorker(
         "receipt-recorder",
         new ReceiptRecorder(config, feed.getConnection(), deliveries)::recordReceipts);

@@ -32,7 +32,8 @@ public record Event(
     INVOICE_EXPIRED,
     REFUND_FINAL,
     REFUND_FAILED,
-    PAYOUT_COMPLETED
+    PAYOUT_COMPLETED,
+    PAYMENT_UNCONFIRMED
   }
 
   public static Event ofCredit(
@@ -54,6 +55,12 @@ public record Event(
    */
   public static Event ofDelivery(Type type, HistoryEntry payment, @Nullable StoredInvoice invoice) {
     return new Event("evt_delivery_" + payment.id(), type, invoice, payment, null, null);
+  }
+
+  /** {@code payment} has no receipt, so a credit may have had, or may still get, its own event. */
+  public static Event ofUnconfirmedPayment(HistoryEntry payment) {
+    return new Event(
+        "evt_unconfirmed_" + payment.id(), Type.PAYMENT_UNCONFIRMED, null, payment, null, null);
   }
 
   public static Event ofExpiry(StoredInvoice invoice) {

@@ -14,6 +14,14 @@ public record LedgerCredits(Sql sql) {
         credit -> new Object[] {credit.id().toString()});
   }
 
+  /** Returns false if {@code payment} was reported as unconfirmed before. Its credit still can be. */
+  public boolean insertUnconfirmed(HistoryEntry payment) {
+    return sql.update(
+            "INSERT INTO ledger_credits VALUES (?) ON CONFLICT DO NOTHING",
+            "unconfirmed " + payment.id())
+        == 1;
+  }
+
   /** Returns the ids of those of {@code credits} that the table has. */
   public Set<Hash> findReportedIds(List<HistoryEntry> credits) {
     // The table is empty until a seal.

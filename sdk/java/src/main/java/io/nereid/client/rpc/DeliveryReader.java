@@ -99,6 +99,14 @@ public final class DeliveryReader {
         .thenApply(IncomingTransfer.Matches::receipts);
   }
 
+  /**
+   * Like {@link #listReceipts}, for the terms of the filed transfers. They are the ledger's unsigned
+   * word.
+   */
+  public CompletableFuture<List<IncomingTransfer>> listTransfers(long fromIndex, Duration timeout) {
+    return fetchTransfers(Map.of("transfers_from", Long.toString(fromIndex)), timeout);
+  }
+
   /** The zone answers while the ledger is down, and the other nodes while the zone is. */
   private CompletableFuture<LedgerHead> fetchHead() {
     return network

@@ -170,24 +170,30 @@ public final class LedgerOperations {
       @Nullable Hash id,
       @Nullable String reference,
       @Nullable Integer receiptsFrom,
+      @Nullable Integer transfersFrom,
       @Nullable Countersignature credit) {
     public TransfersRead {
-      if (Stream.of(id, reference, receiptsFrom).filter(Objects::nonNull).count() != 1) {
+      if (Stream.of(id, reference, receiptsFrom, transfersFrom).filter(Objects::nonNull).count() != 1) {
         throw new MalformedException(
-            "the query needs exactly one of id, reference and receipts_from");
+            "the query needs exactly one of id, reference, receipts_from and transfers_from");
       }
+    }
+
+    private static @Nullable Integer parseIndex(HttpRequest request, String name) {
+      String text = request.query().get(name);
+      return text == null ? null : (int) Ranges.parse(name, text, 0, Integer.MAX_VALUE);
     }
 
     private static TransfersRead parse(HttpRequest request, List<String> path) {
       ChannelRead read = ChannelRead.parse(request, path);
       String id = request.query().get("id");
-      String index = request.query().get("receipts_from");
       String credit = request.query().get("credit");
       return new TransfersRead(
           read,
           id == null ? null : Hash.parse(id),
           request.query().get("reference"),
-          index == null ? null : (int) Ranges.parse("receipts_from", index, 0, Integer.MAX_VALUE),
+          parseIndex(request, "receipts_from"),
+          parseIndex(request, "transfers_from"),
           credit == null
               ? null
               : Codec.of(Countersignature.class).decode(Bytes.parse(credit).array()));
