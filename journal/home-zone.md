@@ -42,6 +42,11 @@ Through a gateway, with a ledger block of 2 s. The counts are equal with 2 and 2
 
 The home zone alone did not bring a deposit under 15. Java also read the ledger's head three times, and made two requests every 200 ms. It now reads one head, and makes one request six times in a block.
 
+**Not met: one request after a restart.** A wallet that has read its channel pays in one request, but a new process first reads the zone's time. Dating the transfer by the device's clock was rejected by reasoning. A clock that has
+jumped an hour ahead gives a transfer that the zone can neither sign nor refuse for that hour, and no cancellation reaches so far. The payment could then be `unknown` for an hour instead of 30 s.
+
+**An exited home channel still searches every zone** before it reports `channel_exiting`, since the key may have moved and paid. Beside a lost zone that call is `not_sent`, and `HealedPhase` excuses that, as it does for every exited wallet.
+
 **Tests.** `HomeZoneTest`, `RequestCountTest`, `home-zone.test.ts`, and `test-vectors/keys.json`, which a script made with OpenSSL and neither SDK. `RandomFaultTest.paysEachReferenceOnceAcrossZones` runs copies in three zones and an exit under
 faults. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
 
