@@ -89,6 +89,8 @@ class RandomFaultTest {
     copies.forEach(copy -> employer.pay(copy, 1_000, "salary"));
     TestWallet shop = new TestWallet(cluster, 1);
     int exitStep = random.nextInt(30);
+    // Until then, only the other zones' copies try to pay.
+    int firstCopyStartStep = random.nextInt(exitStep + 1);
 
     for (int step = 0; step < 60; step++) {
       if (step == exitStep) {
@@ -100,7 +102,7 @@ class RandomFaultTest {
       }
       for (int i = random.nextInt(6); i > 0; i--) {
         Payment payment = new Payment(shop.getAddress(), 1, "r" + random.nextInt(REFERENCE_COUNT));
-        AsyncWallet payer = copies.get(random.nextInt(3)).getCore();
+        AsyncWallet payer = copies.get(random.nextInt(step < firstCopyStartStep ? 1 : 0, 3)).getCore();
         var _ = payer.pay(payment, Duration.ofMillis(random.nextInt(1, 3_000)));
       }
       simulation.runFor(
