@@ -48,6 +48,6 @@ jumped an hour ahead gives a transfer that the zone can neither sign nor refuse 
 **An exited home channel still searches every zone** before it reports `channel_exiting`, since the key may have moved and paid. Beside a lost zone that call is `not_sent`, and `HealedPhase` excuses that, as it does for every exited wallet.
 
 **Tests.** `HomeZoneTest`, `RequestCountTest`, `home-zone.test.ts`, and `test-vectors/keys.json`, which a script made with OpenSSL and neither SDK. `RandomFaultTest.paysEachReferenceOnceAcrossZones` runs copies in three zones and an exit under
-faults. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
+faults: 100 seeds pass. Its first version also passed without rule 2, since the home channel nearly always paid first; the other copies now start earlier, and 1 of its 8 default seeds fails without that rule. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
 
 **Cost.** A key cannot start in another zone without an exit, so an unfunded one is replaced rather than moved. A restore cannot tell a phrase of another network from that of an unused wallet.
