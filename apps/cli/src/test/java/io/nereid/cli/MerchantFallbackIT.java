@@ -1,6 +1,5 @@
 package io.nereid.cli;
 
-import io.nereid.protocol.evidence.DebitEvidence;
 import static io.nereid.cli.MerchantFixture.waitUntil;
 import static io.nereid.cli.MerchantServerIT.joinFields;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.merchant.MerchantServer;
 import io.nereid.merchant.store.Database;
+import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -81,7 +81,8 @@ class MerchantFallbackIT {
                           new Claim.Received(readReceipt),
                           new Claim.Received(matchedReceipt),
                           new Claim.Received(unreadReceipt),
-                          new Claim.Payments(List.of(debitWithoutReceipt, readReceipt.debit()), List.of())),
+                          new Claim.Payments(
+                              List.of(debitWithoutReceipt, readReceipt.debit()), List.of())),
                       Deadline.after(network.getLoop(), TIMEOUT)));
       // A crash between the matcher's commit and the recorder's leaves these rows.
       shop.database.call(

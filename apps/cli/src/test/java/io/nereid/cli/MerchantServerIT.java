@@ -305,6 +305,7 @@ class MerchantServerIT {
     assertError(
         shop.post("/v1/payouts", "q", createPayout("row", 13)), "conflict", "another payout row");
     assertError(shop.get("/v1/payouts/q"), "not_found", "'q'");
+    assertError(shop.get("/v1/events?type=refund_final"), "malformed", "'type'");
 
     Map<String, ?> refund = Map.of("payment_sequence", 1, "amount", 10);
     shop.post("/v1/refunds", "r", refund);

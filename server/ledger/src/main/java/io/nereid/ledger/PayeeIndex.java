@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** The positions of one kind of entry in a {@link TransferStore}, by payee. Owned by the event loop. */
+/**
+ * The positions of one kind of entry in a {@link TransferStore}, by payee. Owned by the event loop.
+ */
 final class PayeeIndex {
   private final RowTable transferIds;
   private final RowTable countsByPayee;

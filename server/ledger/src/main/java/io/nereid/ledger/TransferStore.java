@@ -1,6 +1,5 @@
 package io.nereid.ledger;
 
-import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.ledger.table.RowTable;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.api.CanonicalReferences;
@@ -9,6 +8,7 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
@@ -21,9 +21,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The terms of the transfers that the ledger may deliver, and the debits and receipts that may raise an exit
- * from a lost zone, for their payees. Instructions omit the reference, and the contract never reads
- * this store. Owned by the event loop.
+ * The terms of the transfers that the ledger may deliver, and the debits and receipts that may
+ * raise an exit from a lost zone, for their payees. Instructions omit the reference, and the
+ * contract never reads this store. Owned by the event loop.
  */
 final class TransferStore {
   /** Bounds an answer. Any payer can add a transfer with a reference. */

@@ -39,6 +39,16 @@ record ApiRequest(HttpRequest http, List<String> pathParameters, ApiKey key) {
     return Ranges.parse("sequence", pathParameters.getFirst(), 1, StatePage.MAX_SEQUENCE);
   }
 
+  void requireKnownQuery(List<String> names) {
+    for (String name : http.query().keySet()) {
+      if (!names.contains(name)) {
+        throw new MalformedException(
+            "the query parameter '%s' is unknown, expected %s"
+                .formatted(name, names.isEmpty() ? "none" : String.join(" or ", names)));
+      }
+    }
+  }
+
   long getQueryLong(String name, long defaultValue, long min, long max) {
     String text = http.query().get(name);
     return text == null ? defaultValue : Ranges.parse(name, text, min, max);

@@ -17,6 +17,7 @@ import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.http.Router;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -62,7 +63,11 @@ public final class ApiRouter {
                 }));
   }
 
-  void addRoute(String method, String path, ApiKey.Scope scope, Handler handler) {
+  /**
+   * Refuses any query parameter but {@code queryNames}, which its caller would take for a filter.
+   */
+  void addRoute(
+      String method, String path, ApiKey.Scope scope, Handler handler, String... queryNames) {
     router.addRoute(
         method,
         path,
@@ -70,8 +75,12 @@ public final class ApiRouter {
           HttpRequest http = exchange.getRequest();
           startRequest(
               exchange,
-              () ->
-                  handler.handle(new ApiRequest(http, parameters, authorizeRequest(http, scope))));
+              () -> {
+                ApiRequest request =
+                    new ApiRequest(http, parameters, authorizeRequest(http, scope));
+                request.requireKnownQuery(List.of(queryNames));
+                return handler.handle(request);
+              });
         });
   }
 

@@ -38,7 +38,8 @@ public record ChannelRoutes(Database database, ChannelViewer viewer, BooleanSupp
   public void addRoutes(ApiRouter router) {
     router.addRoute("GET", "/v1/payments/{sequence}", ApiKey.Scope.READ, this::getPayment);
     router.addRoute("GET", "/v1/balance", ApiKey.Scope.READ, _ -> viewer.getBalance());
-    router.addRoute("GET", "/v1/summaries/{date}", ApiKey.Scope.READ, this::getSummary);
+    router.addRoute(
+        "GET", "/v1/summaries/{date}", ApiKey.Scope.READ, this::getSummary, "time_zone");
     router.addRoute("GET", "/v1/status", ApiKey.Scope.READ, _ -> database.call(this::getStatus));
   }
 

@@ -12,8 +12,9 @@ import tools.jackson.databind.util.RawValue;
 /** Reads the event log, and manages the dead letters. */
 public record EventRoutes(Database database) {
   public void addRoutes(ApiRouter router) {
-    router.addRoute("GET", "/v1/events", ApiKey.Scope.READ, this::listEvents);
-    router.addRoute("GET", "/v1/dead-letters", ApiKey.Scope.READ, this::listDeadLetters);
+    router.addRoute("GET", "/v1/events", ApiKey.Scope.READ, this::listEvents, "after", "limit");
+    router.addRoute(
+        "GET", "/v1/dead-letters", ApiKey.Scope.READ, this::listDeadLetters, "after", "limit");
     router.addRoute(
         "POST",
         "/v1/dead-letters/replay",

@@ -62,7 +62,7 @@ public final class InvoiceRoutes {
 
   public void addRoutes(ApiRouter router) {
     router.addRoute("POST", "/v1/invoices", ApiKey.Scope.INVOICE, this::createInvoice);
-    router.addRoute("GET", "/v1/invoices", ApiKey.Scope.READ, this::getInvoice);
+    router.addRoute("GET", "/v1/invoices", ApiKey.Scope.READ, this::getInvoice, "reference");
   }
 
   private InvoiceBody createInvoice(ApiRequest request) {

@@ -31,12 +31,14 @@ public record RefundRoutes(
         "POST",
         "/v1/refunds",
         ApiKey.Scope.REFUND,
-        request -> waitForRefund(request, this::queueRefund));
+        request -> waitForRefund(request, this::queueRefund),
+        "wait_millis");
     router.addRoute(
         "POST",
         "/v1/refunds/{id}/retry",
         ApiKey.Scope.REFUND,
-        request -> waitForRefund(request, this::requeueRefund));
+        request -> waitForRefund(request, this::requeueRefund),
+        "wait_millis");
     router.addRoute(
         "GET",
         "/v1/refunds/{id}",

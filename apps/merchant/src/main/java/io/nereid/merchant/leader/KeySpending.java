@@ -1,35 +1,35 @@
 package io.nereid.merchant.leader;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.Collection;
-import java.time.Instant;
-import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.merchant.store.OutgoingPayments;
-import io.nereid.client.rpc.ChannelReader;
-import io.nereid.client.rpc.Chain;
-import io.nereid.client.Connection;
 import io.nereid.client.ChannelViewer;
+import io.nereid.client.Connection;
 import io.nereid.client.ZoneSealedException;
+import io.nereid.client.rpc.Chain;
+import io.nereid.client.rpc.ChannelReader;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.ApiKeys.LimitedKey;
 import io.nereid.merchant.store.ApiKeys.Spending;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.StateRecord;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps in the zone what each API key has requested in a day, so that its limit holds if the
  * wallets are restored with the database. Markers cannot change, so an amount gets one for each of
- * its binary prefixes, and a read of one marker for each bit finds the highest amount. The
- * paid requests since the last markers are in {@link SpendingSalts}. Thread-safe.
+ * its binary prefixes, and a read of one marker for each bit finds the highest amount. The paid
+ * requests since the last markers are in {@link SpendingSalts}. Thread-safe.
  */
 public final class KeySpending {
   private static final Logger LOG = LoggerFactory.getLogger(KeySpending.class);
@@ -137,14 +137,17 @@ public final class KeySpending {
     Map<String, Spending> highest = new HashMap<>();
     Connection connection = markers.connection();
     ChannelReader reader =
-        connection.call(() -> connection.getNetwork().createReader(markers.signer().toCredentials()));
+        connection.call(
+            () -> connection.getNetwork().createReader(markers.signer().toCredentials()));
     long last = connection.await(() -> reader.getView(ZONE_TIMEOUT)).sequence();
     for (int size = FIRST_PAGE_SIZE; last > 0; last -= size, size = ChannelReader.MAX_PAGE_SIZE) {
       List<StateRecord> page = new ArrayList<>();
       viewer.iterate(Chain.STATES, Math.max(1, last - size + 1), last).forEachRemaining(page::add);
       for (StateRecord record : page.reversed()) {
         DebitEvidence debit = record.state().debit();
-        if (ApiKeys.toEpochDay(Instant.ofEpochMilli(debit.inclusion().header().time()).plus(MAX_DELAY)) < day
+        if (ApiKeys.toEpochDay(
+                    Instant.ofEpochMilli(debit.inclusion().header().time()).plus(MAX_DELAY))
+                < day
             || (database.canStore(debit.terms().reference())
                 && database.call(sql -> new OutgoingPayments(sql).hasTransfer(debit.transfer())))) {
           return highest.values();

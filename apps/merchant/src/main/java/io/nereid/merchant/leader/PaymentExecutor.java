@@ -1,20 +1,19 @@
 package io.nereid.merchant.leader;
 
-import io.nereid.client.wallet.TransferOptions;
-import io.nereid.client.Signer;
 import io.nereid.client.Connection;
+import io.nereid.client.Signer;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
-import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.client.wallet.ReferenceConflictException;
+import io.nereid.client.wallet.TransferOptions;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.protocol.api.ApiException;
@@ -46,15 +45,16 @@ final class PaymentExecutor {
   private final SpendingSalts salts;
   private final CompletableFuture<?> indexing;
 
-  PaymentExecutor(
-      AsyncWallet core, Signer signer, Connection connection, ZoneMonitor zone) {
+  PaymentExecutor(AsyncWallet core, Signer signer, Connection connection, ZoneMonitor zone) {
     this.salts = new SpendingSalts(signer);
     this.connection = connection;
     this.wallet = core;
     this.zone = zone;
     this.sealedPayments =
         new SealedPayments(
-            core, connection.call(() -> core.getNetwork().createWatchtowerReader(signer.toCredentials())), zone);
+            core,
+            connection.call(() -> core.getNetwork().createWatchtowerReader(signer.toCredentials())),
+            zone);
     // In a later task, since the wallet is still reporting the refusal.
     this.links =
         new LinkBreaker(key -> core.getNetwork().getLoop().execute(() -> core.abortPayment(key)));
@@ -76,7 +76,8 @@ final class PaymentExecutor {
     // A cancelled attempt signs nothing, but it finds what an earlier one has paid.
     long maxExpiry = attempt.cancelReason() != null ? 0 : attempt.maxExpiry();
     TransferOptions options =
-        new TransferOptions(maxExpiry, attempt.spending() == null ? null : salts.createSalt(attempt.spending()));
+        new TransferOptions(
+            maxExpiry, attempt.spending() == null ? null : salts.createSalt(attempt.spending()));
     OutgoingPayment payment = attempt.payment();
     Payment.Key key = new Payment.Key(payment.recipient(), payment.reference());
     return connection.submit(
@@ -101,7 +102,8 @@ final class PaymentExecutor {
         });
   }
 
-  private CompletableFuture<PaymentResult> sendPayment(OutgoingPayment payment, TransferOptions options) {
+  private CompletableFuture<PaymentResult> sendPayment(
+      OutgoingPayment payment, TransferOptions options) {
     Long refundedSequence = payment.paymentSequence();
     if (refundedSequence == null) {
       return wallet.pay(

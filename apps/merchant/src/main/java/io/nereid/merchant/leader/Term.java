@@ -57,10 +57,12 @@ record Term(
         "credit-recorder",
         new CreditRecorder(config, lease, matcher, deliveries, zone, eventSignal)::recordCredits);
     LedgerCreditRecorder ledgerCredits =
-        new LedgerCreditRecorder(config, lease, feed.getConnection(), deliveries, zone, eventSignal);
+        new LedgerCreditRecorder(
+            config, lease, feed.getConnection(), deliveries, zone, eventSignal);
     workers.startWorker("ledger-credit-recorder", ledgerCredits::recordCredits);
     workers.startWorker(
-        "unconfirmed-payment-recorder", new UnconfirmedPaymentRecorder(ledgerCredits)::recordPayments);
+        "unconfirmed-payment-recorder",
+        new UnconfirmedPaymentRecorder(ledgerCredits)::recordPayments);
     workers.startWorker(
         "receipt-recorder",
         new ReceiptRecorder(config, feed.getConnection(), deliveries)::recordReceipts);
@@ -95,8 +97,7 @@ record Term(
             connection.close();
           }
         });
-    PaymentExecutor executor =
-        new PaymentExecutor(wallet, signer, connection, zone);
+    PaymentExecutor executor = new PaymentExecutor(wallet, signer, connection, zone);
     Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
     ZoneMarkers markers = new ZoneMarkers(connection, signer);

@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports each payment that the ledger knows and that has no other event, once the channel's zone is
- * lost with its watchtowers. Without a receipt, nothing shows whether the exit pays it, so it pays
- * no invoice. For one thread.
+ * Reports each payment that the ledger knows and that has no other event, once the channel's zone
+ * is lost with its watchtowers. Without a receipt, nothing shows whether the exit pays it, so it
+ * pays no invoice. For one thread.
  */
 final class UnconfirmedPaymentRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(UnconfirmedPaymentRecorder.class);

@@ -14,7 +14,9 @@ public record LedgerCredits(Sql sql) {
         credit -> new Object[] {credit.id().toString()});
   }
 
-  /** Returns false if {@code payment} was reported as unconfirmed before. Its credit still can be. */
+  /**
+   * Returns false if {@code payment} was reported as unconfirmed before. Its credit still can be.
+   */
   public boolean insertUnconfirmed(HistoryEntry payment) {
     return sql.update(
             "INSERT INTO ledger_credits VALUES (?) ON CONFLICT DO NOTHING",

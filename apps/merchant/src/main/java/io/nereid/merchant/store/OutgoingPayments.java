@@ -1,7 +1,7 @@
 package io.nereid.merchant.store;
 
-import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.merchant.store.ApiKeys.Spending;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Address;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -100,8 +100,8 @@ public final class DeliveryReader {
   }
 
   /**
-   * Like {@link #listReceipts}, for the terms of the filed transfers. They are the ledger's unsigned
-   * word.
+   * Like {@link #listReceipts}, for the terms of the filed transfers. They are the ledger's
+   * unsigned word.
    */
   public CompletableFuture<List<IncomingTransfer>> listTransfers(long fromIndex, Duration timeout) {
     return fetchTransfers(Map.of("transfers_from", Long.toString(fromIndex)), timeout);

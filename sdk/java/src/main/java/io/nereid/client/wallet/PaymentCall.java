@@ -24,7 +24,11 @@ final class PaymentCall {
       TransferOptions options,
       @Nullable Receipt refunded,
       boolean isNewReference) {
-    Terms(String signedReference, long notAfter, TransferOptions options, @Nullable Receipt refunded) {
+    Terms(
+        String signedReference,
+        long notAfter,
+        TransferOptions options,
+        @Nullable Receipt refunded) {
       this(signedReference, notAfter, options, refunded, false);
     }
 

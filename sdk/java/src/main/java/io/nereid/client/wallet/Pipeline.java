@@ -195,7 +195,8 @@ final class Pipeline {
     StateOpening opening =
         new StateOpening(
             getSpendableTotals().addDebit(payment.amount()),
-            Objects.requireNonNullElseGet(call.terms.options().salt(), () -> Hash.generate(network.getLoop().getRandom())));
+            Objects.requireNonNullElseGet(
+                call.terms.options().salt(), () -> Hash.generate(network.getLoop().getRandom())));
     Transfer terms =
         Transfer.create(
             network.getNetworkId(),

@@ -102,7 +102,8 @@ class RandomFaultTest {
       }
       for (int i = random.nextInt(6); i > 0; i--) {
         Payment payment = new Payment(shop.getAddress(), 1, "r" + random.nextInt(REFERENCE_COUNT));
-        AsyncWallet payer = copies.get(random.nextInt(step < firstCopyStartStep ? 1 : 0, 3)).getCore();
+        AsyncWallet payer =
+            copies.get(random.nextInt(step < firstCopyStartStep ? 1 : 0, 3)).getCore();
         var _ = payer.pay(payment, Duration.ofMillis(random.nextInt(1, 3_000)));
       }
       simulation.runFor(

@@ -173,7 +173,8 @@ public final class LedgerOperations {
       @Nullable Integer transfersFrom,
       @Nullable Countersignature credit) {
     public TransfersRead {
-      if (Stream.of(id, reference, receiptsFrom, transfersFrom).filter(Objects::nonNull).count() != 1) {
+      if (Stream.of(id, reference, receiptsFrom, transfersFrom).filter(Objects::nonNull).count()
+          != 1) {
         throw new MalformedException(
             "the query needs exactly one of id, reference, receipts_from and transfers_from");
       }
