@@ -134,7 +134,9 @@ public final class TopologyGossip {
   }
 
   private void pollPeer() {
-    sendRevision(peers.get(env.loop().getRandom().nextInt(peers.size())));
+    if (!peers.isEmpty()) {
+ sendRevision(peers.get(env.loop().getRandom().nextInt(peers.size())));
+}
   }
 
   private void sendRevision(NodeId peer) {

@@ -1,5 +1,6 @@
 package io.nereid.testkit.chaos;
 
+import io.nereid.testkit.chaos.fault.LostSite;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.simulator.FileFault;
 import io.nereid.testkit.chaos.exit.ExitOptions;
@@ -65,6 +66,10 @@ public final class Scenarios {
             "kill-gateway",
             "Kills each gateway. No payment fails, and streams have no gap or duplicate.",
             ServerFaults.repeatFault(ServerFaults::killGateways, 0, 2)),
+        new Definition(
+            "lost-site",
+            "Silences each of three sites. Zones resume in 1 s, and p99 is at most doubled after 5 s.",
+            new LostSite()),
         new Definition(
             "rolling-restart",
             "Restarts every process as 'operator restart' does. No payment fails.",

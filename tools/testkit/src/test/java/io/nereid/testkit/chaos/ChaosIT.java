@@ -33,6 +33,7 @@ class ChaosIT {
         "kill-server",
         "degraded-restart",
         "kill-gateway",
+        "lost-site",
         "rolling-restart",
         "move-replica",
         "drain-watchtower",
