@@ -18,4 +18,6 @@ and a node that finds its own certificate revoked hands over as on SIGTERM.
 `TopologyGossipTest` runs 50 seeds with loss, partitions, power losses, wiped disks, forgeries and replays. The gossip is not in the main simulation, whose nodes have no addresses or certificates.
 `MachineChangesIT` replaces a running server and a watchtower, and adds a gateway and a server, on real processes whose files it checks to be untouched.
 
-Left as it was: `add-zone` still installs `client.json` on every node, and a zone's new key and `support.json` are still copied. A replica's directory keeps its zone's retired keys until the operator deletes them.
+A replica's directory held every generation of its zone's key, and a replaced one can still forge evidence for old heights. `replace` and `move-replica` now delete those that the ledger has replaced.
+
+Left as it was: `add-zone` still installs `client.json` on every node, and a zone's new key and `support.json` are still copied.

@@ -76,6 +76,7 @@ final class MoveReplicaCommand implements Callable<Integer> {
               .formatted(
                   replica.index(), topology.getGroup(replica.zone()), previous.server(), server));
     }
+    options.deleteReplacedKeys(previous.getProcessName(), output);
     deployment.moveReplica(replica, next);
     output.printResult(
         next.getNode(replica),

@@ -1,5 +1,8 @@
 package io.nereid.cli;
 
+import io.nereid.client.rpc.Futures;
+import io.nereid.protocol.api.ErrorCode;
+import java.time.Duration;
 import io.nereid.client.Connection;
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
@@ -17,6 +20,8 @@ import picocli.CommandLine.Option;
 /** The options of every {@code nereid operator} command. */
 @SuppressWarnings("NullAway.Init")
 final class OperatorOptions {
+  private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(3);
+
   @Option(
       names = {"--deployment", "--cluster"},
       paramLabel = "DIR",
@@ -81,6 +86,24 @@ final class OperatorOptions {
                   result.accepted().size(),
                   next.getRevision(),
                   result.unreached().isEmpty() ? "" : " and " + result.unreached()));
+    }
+  }
+
+  /** Keeps the zone keys that can only forge evidence off the machine that gets {@code process}. */
+  void deleteReplacedKeys(String process, Output output) {
+    try (Connection connection = openConnection()) {
+      connection
+          .await(
+              () ->
+                  Futures.emptyOn(
+                      ErrorCode.UNAVAILABLE,
+                      connection.getNetwork().getLedger().getHead(HEAD_TIMEOUT)))
+          .ifPresentOrElse(
+              head -> getDeployment().deleteReplacedKeys(process, head),
+              () ->
+                  output.printProgress(
+                      "warning: the ledger does not answer, so the directory of %s keeps any replaced zone key."
+                          .formatted(process)));
     }
   }
 

@@ -74,6 +74,9 @@ final class ReplaceNodeCommand implements Callable<Integer> {
           output,
           "issue a new %s on %s, and revoke the old one".formatted(name, target.machine().host()));
     }
+    if (network.topology().listHostedNodes(name).getFirst().role() == NodeId.Role.ZONE) {
+      options.deleteReplacedKeys(name, output);
+    }
     output.printResult(
         deployment.reissueProcess(name, target.machine(), target.isolation()).getFirst(),
         "Issued %s. Copy it to the host, and start the new %s from it."

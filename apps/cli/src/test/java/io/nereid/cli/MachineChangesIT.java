@@ -73,6 +73,8 @@ class MachineChangesIT {
                 .withGateways(1)
                 .withBlockInterval(Duration.ofMillis(200))
                 .withChallengeWindow(3_600));
+    runCommand("operator", "rotate-key", "--zone=0", "--cluster=" + cluster.getManifestFile())
+        .readJson(0);
     Topology first = cluster.getClientConfig().topology();
     deployment = new Deployment(directory.resolve("operator"));
     for (String name : List.of("client.json", "nodes", "operator")) {
@@ -89,7 +91,7 @@ class MachineChangesIT {
     assertThat(readFiles(directory.resolve("server-1")).keySet())
         .map(file -> file.getFileName().toString())
         .filteredOn(name -> name.endsWith(".key"))
-        .containsExactlyInAnyOrder("signing-0.key", "signing-0.key", "tls.key", "tls.key");
+        .containsExactlyInAnyOrder("signing-1.key", "signing-0.key", "tls.key", "tls.key");
     assertNetworkPays();
     assertThat(Path.of(cluster.getNode(replaced).log())).content().contains("is revoked");
     cluster.kill(replaced);

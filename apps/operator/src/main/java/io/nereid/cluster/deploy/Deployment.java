@@ -1,5 +1,6 @@
 package io.nereid.cluster.deploy;
 
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.node.ClusterException;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.ServerDirectory;
@@ -324,6 +325,17 @@ public record Deployment(Path path) {
    */
   public void writeZoneKey(int zone, int generation, ReplicaKey key) {
     writeZoneKey(readNetwork().topology(), zone, generation, key);
+  }
+
+  /** Deletes the keys that {@code head} shows to be replaced from the directory of {@code process}. */
+  public void deleteReplacedKeys(String process, LedgerHead head) {
+    Topology topology = readNetwork().topology();
+    for (NodeId node : topology.listHostedNodes(process)) {
+      if (node.role() == NodeId.Role.ZONE && head.hasZone(node.zone())) {
+        getNodeDirectory(topology, node)
+            .deleteZoneKeysBefore(node.zone(), head.getZone(node.zone()).getGeneration());
+      }
+    }
   }
 
   /**

@@ -171,6 +171,16 @@ public record NodeDirectory(Path path) {
         : null;
   }
 
+  public void deleteZoneKeysBefore(int zone, int generation) {
+    try {
+      for (int earlier = 0; earlier < generation; earlier++) {
+        Files.deleteIfExists(getZoneKeyFile(zone, earlier));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public Path getZoneKeyFile(int zone, int generation) {
     return readSettings().name.zone() == zone
         ? getSigningKeyFile(generation)
