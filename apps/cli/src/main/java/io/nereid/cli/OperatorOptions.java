@@ -1,18 +1,18 @@
 package io.nereid.cli;
 
-import io.nereid.client.rpc.Futures;
-import io.nereid.protocol.api.ErrorCode;
-import java.time.Duration;
 import io.nereid.client.Connection;
+import io.nereid.client.rpc.Futures;
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.TopologyPublisher;
 import io.nereid.cluster.operator.ZoneOperator;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;

@@ -1,6 +1,5 @@
 package io.nereid.cluster.deploy;
 
-import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.node.ClusterException;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.ServerDirectory;
@@ -9,6 +8,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.DirectoryLock;
@@ -327,7 +327,9 @@ public record Deployment(Path path) {
     writeZoneKey(readNetwork().topology(), zone, generation, key);
   }
 
-  /** Deletes the keys that {@code head} shows to be replaced from the directory of {@code process}. */
+  /**
+   * Deletes the keys that {@code head} shows to be replaced from the directory of {@code process}.
+   */
   public void deleteReplacedKeys(String process, LedgerHead head) {
     Topology topology = readNetwork().topology();
     for (NodeId node : topology.listHostedNodes(process)) {

@@ -135,8 +135,8 @@ public final class TopologyGossip {
 
   private void pollPeer() {
     if (!peers.isEmpty()) {
- sendRevision(peers.get(env.loop().getRandom().nextInt(peers.size())));
-}
+      sendRevision(peers.get(env.loop().getRandom().nextInt(peers.size())));
+    }
   }
 
   private void sendRevision(NodeId peer) {

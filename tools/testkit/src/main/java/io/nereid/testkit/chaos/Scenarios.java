@@ -1,6 +1,5 @@
 package io.nereid.testkit.chaos;
 
-import io.nereid.testkit.chaos.fault.LostSite;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.nereid.simulator.FileFault;
 import io.nereid.testkit.chaos.exit.ExitOptions;
@@ -10,6 +9,7 @@ import io.nereid.testkit.chaos.fault.DiskFaults;
 import io.nereid.testkit.chaos.fault.Dust;
 import io.nereid.testkit.chaos.fault.HotZone;
 import io.nereid.testkit.chaos.fault.LastingFaults;
+import io.nereid.testkit.chaos.fault.LostSite;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
 import io.nereid.testkit.chaos.fault.Overload;
 import io.nereid.testkit.chaos.fault.Procedures;

@@ -3,6 +3,7 @@ package io.nereid.testkit.chaos.fault;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Waits;
@@ -47,9 +48,12 @@ public final class LostSite extends RepeatedFault {
     try (var _ = run.beginFault("lose-site", processes)) {
       processes.parallelStream().forEach(cluster::pause);
       long lossTime = System.nanoTime();
+      measureElections(run, site, lossTime);
       checkFailover(run, lossTime);
       long streamedCount = run.getClients().getStreamedCount();
-      Waits.sleep(SETTLING_TIME.minusMillis(Math.min(Waits.measureMillis(lossTime), SETTLING_TIME.toMillis())));
+      Waits.sleep(
+          SETTLING_TIME.minusMillis(
+              Math.min(Waits.measureMillis(lossTime), SETTLING_TIME.toMillis())));
       checkLatency(run, "p99_without_site_ms", usualP99);
       Waits.waitUntil(
           "a streamed element without site " + site,
@@ -63,6 +67,24 @@ public final class LostSite extends RepeatedFault {
   private static int getSite(Topology topology, NodeId node) {
     String server = topology.getNode(node).server();
     return (server == null ? node.index() : topology.listServers().indexOf(server)) % SITE_COUNT;
+  }
+
+  /** Records the servers' share of the failover. The rest is the clients' change of gateway. */
+  private static void measureElections(ChaosRun run, int site, long lossTime) {
+    LocalCluster cluster = run.getCluster();
+    Topology topology = cluster.getClientConfig().topology();
+    List<NodeId> survivors =
+        topology.listNames(NodeId.Role.ZONE).stream()
+            .filter(node -> getSite(topology, node) != site)
+            .toList();
+    Waits.waitUntil(
+        "every zone has a leader outside site " + site,
+        () ->
+            cluster.fetchStatuses(survivors).stream().filter(NodeStatus::isLeader).count()
+                == topology.getZoneCount());
+    long millis = Waits.measureMillis(lossTime);
+    run.printProgress("every zone had a leader after " + millis + " ms");
+    run.recordMeasurement("longest_election_ms", millis);
   }
 
   /** Requires a payment within each zone, and then one to each zone from another. */

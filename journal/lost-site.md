@@ -1,0 +1,19 @@
+# Losing a site
+
+`chaos --scenario lost-site` pauses a third of the servers, watchtowers and gateways, for each of three sites in turn. A pause closes no connection, so every peer and client must time out.
+The first site has the ledger, which has no copy yet. The bounds are the targets: every zone pays again within 1 s, and p99 is at most twice its usual value from 5 s on and during the return.
+
+Model-run, with 4 zones at 300 payments a second, on 8 shared cores at a machine load of 57 to 81. Every payment became final, and P1 to P5 held. The bounds were missed.
+
+| Run | Site | Every zone has a leader | Every zone pays | p99 before; without the site; during its return |
+| --- | --- | --- | --- | --- |
+| 1 | 0 | Not measured | 7.8 s | 735; 8,575; 503 ms |
+| 1 | 1 | Not measured | 8.3 s | 31; 7,871; 215 ms |
+| 1 | 2 | Not measured | 8.1 s | 63; 29; 163 ms |
+| 2 | 0 | 0.05 s, since it led none | 0.2 s | 435; 84; 269 ms |
+| 2 | 1 | 0.01 s, since it led none | 0.1 s | 28; 70; 166 ms |
+| 2 | 2 | 0.6 s | 8.7 s | 24; 595; 397 ms |
+
+The first guess for the 8 s was the elections, so the second run timed them apart. The delay equals `Exchange.TIMEOUT`, after which the batch submitter gives up a request to its gateway.
+That the submitter was on the paused gateway in the slow rounds is inferred, not traced. The next step is to let it change gateways on silence, as a wallet's calls do.
+The returning processes share the eight cores with the others here, so the last column needs separate machines before it says anything about the servers.
