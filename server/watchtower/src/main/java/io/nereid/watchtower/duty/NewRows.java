@@ -9,24 +9,31 @@ import java.util.Arrays;
  * that channel's previous one, so that merchants' credits do not bring the next flush forward.
  */
 final class NewRows {
-  private static final int SLOT_COUNT = 1 << 12;
+  private static final int SLOT_COUNT = 1 << 10;
 
   /** Direct-mapped by owner: the end offset of a recent row, or 0. A collision only adds a row. */
   private final int[] recentRowEnds = new int[SLOT_COUNT];
+
+  /** More bits of each slot's owner, so that an old row of another one is not loaded. */
+  private final byte[] recentTags = new byte[SLOT_COUNT];
 
   private final Encoder rows = new Encoder();
   private final Encoder lastRow = new Encoder();
 
   void addRow(ExitTotals row) {
-    TotalsRows.CODEC.write(lastRow.reset(), row);
-    int slot = (int) row.owner().value().word1() & (SLOT_COUNT - 1);
-    int rowEnd = recentRowEnds[slot];
-    if (rowEnd == 0
-        || !TotalsRows.tryMergeRow(
-            rows.getBuffer(), rowEnd - lastRow.size(), lastRow.getBuffer(), 0)) {
-      TotalsRows.CODEC.write(rows, row);
-      recentRowEnds[slot] = rows.size();
+    long hash = row.owner().value().word1();
+    int slot = (int) hash & (SLOT_COUNT - 1);
+    byte tag = (byte) (hash / SLOT_COUNT);
+    if (recentTags[slot] == tag && recentRowEnds[slot] > 0) {
+      TotalsRows.CODEC.write(lastRow.reset(), row);
+      if (TotalsRows.tryMergeRow(
+          rows.getBuffer(), recentRowEnds[slot] - lastRow.size(), lastRow.getBuffer(), 0)) {
+        return;
+      }
     }
+    TotalsRows.CODEC.write(rows, row);
+    recentRowEnds[slot] = rows.size();
+    recentTags[slot] = tag;
   }
 
   int getByteCount() {
