@@ -51,7 +51,36 @@ equal priority (p99 4.0 and 6.1 ms), nice 4 (3.0, 6.0), nice 10 (2.9, 3.3), `SCH
 | The same, verifying up to 128 KiB on the loop | 22.6, 23.4 | 0.0, 0.3 | 9.3, 8.8 | 16.2, 16.7 | 2.7, 2.9 | 2.0; 5.1 and 2.3; 75 |
 
 - **Tables of the zones' keys** change only verification. Sixteen signatures take 6.6 µs each instead of 9.9 at the 5th percentile, but 14.2 against 14.4 in the median of a busy machine.
-  The guess was 45% less; the tables probably leave the cache between batches.
+  The guess was 45% less, but the tables leave the cache between batches. With the cache evicted before each batch, two runs gave 11.9 and 15.6 µs against the general verifier's 11.6 and 17.1.
+  Loading a signature's entries first made that 10.9 and 13.8 against 12.1 and 15.0; for five signatures, 14.9 and 20.2 against 22.3 and 28.6.
 - **Tags and overlapping loads in the memory table** change only history's loop.
-- **Verifying on the loop** saves 2 µs, and would make one thread the limit at about 40,000 a second. It was not kept.
+- **Verifying on the loop** saves 2 µs, and would make one thread the limit at about 40,000 a second. It was kept only within a budget, as below.
 - **Syncing large files in smaller steps** was a wrong guess: index files and totals do that already.
+
+## At full size
+
+Two runs at 30,000 wallet payments a second on nine watchtowers of 4 cores, whose hosts took a median of 0.35 and 0.5 cores. Both preceded the two changes below, and the second was overloaded by retries at the gateways.
+
+| | 38d83f2c, at half the rate | First run | Second run | Target |
+| --- | --- | --- | --- | --- |
+| Longest pause in a 15 s profile of one watchtower, ms | 32 to 36 in the median | 0.06 | 0.06 | 2 |
+| Allocation stalls | | 0 | 0 | 0 |
+| CPU a payment on all watchtowers, with the new pages, µs | 430 | 228 | 283 | 120 |
+| Mean release stage, ms | 16.1 | 8.9 | 27 | About 3 |
+
+The first run wrote 7.7 KB a payment on the watchtowers alone, against a target of 7 KB for all servers. Without reads, one machine showed no gain in CPU: 328 µs against 300 before, at 5,000 batched payments a second, in single runs.
+So the split buys isolation, and the CPU was saved by the pages.
+
+**Verification on the loop, within a budget.** Each thread wake-up costs 0.15 ms in the median on such machines, and a release had four. A batch below 128 KiB now stays on the loop while that takes at most a quarter of its time.
+With 16 zones, 10,000 payments a second and a load average over 100, the acceptor took 30.5, 29.4 and 34.3 µs, against 32.7, 33.3 and 30.8 without it. The median release took 5.3, 2.1 and 1.8 ms against 2.4, 1.9 and 5.3.
+Neither shows a gain; it stays for the two wake-ups that it removes. Syncing on the loop would remove the other two, but a slow disk would then delay every read probe.
+
+**Totals.** A new row cost three times its 72 bytes in rewrites of its zone's file, and now costs twice. Rows of busy channels also merge in memory first. The first version of that loaded an old row for each new one,
+and cost 2 µs a payment with uniform recipients; with a tag in each slot, no cost was measurable. The bytes that it saves at full size are not measured.
+
+## What stands in the way
+
+- **CPU.** The profile is flat. Without sockets and reads, one watchtower takes 45 to 55 µs a payment, and the target allows 40 with both. A fifth of that is the kernel's syncs, and a third is history's loop, mostly indexing.
+  With 48 zones a block holds about three payments, and each block has a signature, a hash of all links' totals and an acknowledgement.
+- **Bytes.** A cross-zone payment is in three blocks, two of which repeat another zone's signed header and a proof. Three copies of 1.4 KB, with outlines and the index, are 6 KB before totals and snapshots.
+  The archive already replaces such repeats with references. The log would need that too, and pages would then read a second block.
