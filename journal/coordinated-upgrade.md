@@ -30,5 +30,8 @@ three servers, three watchtowers, two gateways, TLS and 20,200 accounts. That bu
 | Zones; rate; clients | Machine's load | Final of offered | Longest stall | Healthy after |
 | --- | --- | --- | --- | --- |
 | 6; 500 a second; batch | 52 to 80 | 34,813 of 34,813 | 15.4 s | 18 s |
+| 16; 500 a second; batch | 66 to 73 | 34,813 of 34,813 | 17.3 s | 20 s |
+| 6; 100 a second; wallets, with 200 streams | 95 to 101 | 6,874 of 6,975 | 21.1 s | 21 s |
 
-The old processes stopped in 0.06 to 1.3 s. The rest is the start of nine JVMs on those cores.
+The 101 misses of the third run expired unpaid, with a known outcome: that pause was longer than their transfers' validity. No outcome was unknown, and every balance was right in all three runs.
+In the first run the old processes stopped in 0.06 to 1.3 s, and the rest was the start of nine JVMs on those cores. These networks were a minute old. A start that loads millions of channels takes longer, and was not measured.
