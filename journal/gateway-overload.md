@@ -35,3 +35,14 @@ One run: a single gateway on one core with two spinning processes, on a machine 
 
 **This misses the targets of twice the usual p99 and of 5 s.** The capacity was not measured by itself, and the offered load was nearer to twice than three times it. With nowhere else to go, reset clients backed off for
 up to 19 s, so a network's only gateway no longer resets.
+
+A second run had no spinning processes and no resets, and slowed the gateway with `-XX:TieredStopAtLevel=1 -XX:-Inline` on one core that other jobs shared, at a load average of 75. The generator dropped the visits that it
+could not start. The load rose from 200 to 1,500 a second for 20 s.
+
+| Measure | Result |
+| --- | --- |
+| Successful responses a second | 2,260 and 2,480 in the first 4 s, then 1,520 to 2,140. If the start shows the capacity, the goodput was about 72%, which **misses 90%** |
+| An admitted payment's time in the gateway, over the whole run | p50 21 ms, p99 459 ms. Every admitted visit became final |
+| Back to normal | Within 4 s |
+
+The saturation swung between 65 and 93%. Whether the pacer undershoots, or two loops and their workers on one shared core cost more than one loop, was not separated. That needs an idle machine.
