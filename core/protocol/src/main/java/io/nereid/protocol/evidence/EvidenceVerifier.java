@@ -33,9 +33,6 @@ public final class EvidenceVerifier {
   /** Many receipts share a block, so a header's signature is verified once. */
   private static final int MAX_CACHED_HEADERS = 8_192;
 
-  /** A payer verifies two headers, too few for an ordinary batch to gain anything. */
-  private static final int MAX_RECURRING_BATCH_SIZE = 8;
-
   /** The signatures that {@link #verifyAll} has collected and not verified yet. */
   private record DeferredSignatures(SignatureBatch batch, Set<SignedHeader> headers) {}
 
@@ -69,10 +66,7 @@ public final class EvidenceVerifier {
     DeferredSignatures signatures = new DeferredSignatures(new SignatureBatch(), new HashSet<>());
     EvidenceVerifier collector = new EvidenceVerifier(registry, verifiedHeaders, signatures);
     items.forEach(item -> check.accept(collector, item));
-    SignatureBatch batch = signatures.batch;
-    boolean hasFewZoneKeys =
-        batch.size() == signatures.headers.size() && batch.size() <= MAX_RECURRING_BATCH_SIZE;
-    for (boolean valid : hasFewZoneKeys ? batch.verifyRecurringKeys() : batch.verify()) {
+    for (boolean valid : signatures.batch.verify()) {
       if (!valid) {
         items.forEach(item -> check.accept(this, item));
         throw new VerificationException("the evidence has an invalid signature");
