@@ -1,0 +1,25 @@
+# Leaving a slow gateway
+
+At full size, the whole tail was one gateway machine that had lost 1.9 of its 4 cores. It still got a sixteenth of the visits, and their connections took up to 16 s.
+The mean of the slowest 1% of payments had 16.3 s of `connection`, and 0.2 s of everything else. The SDK left a gateway only after a failure, or 5 s of silence.
+
+| Rule | Result, in one full-size run each |
+| --- | --- |
+| None | 99.3% final at 30,000 a second, and a payer's p99 of 17 s |
+| Ask the next gateway too if the first *answer* takes 150 ms. After a reset, try two others at once, and then back off from 25 ms | On worse hosts. At 18,000 a second a sixth of the visits hedged, since the answer includes the zone's latency. At 30,000, gateways reset 19,000 connections a second, and the median was 2.9 s |
+| **Ask it only if the *handshake* has no answer in 200 ms. After a reset, try one other at once, and then wait 0.5, 1 and 2 s, or up to twice that** | Not measured at full size |
+
+- The losing connection is reset as soon as the other answers. Otherwise a network that is slow everywhere would do two handshakes for each visit.
+- A client whose own timer is late, or that has the server's answer in its queue, does not hedge. Late generators had hedged three times as often as the others.
+- A reset used to count as an outage, after which a waiting client reads the ledger's head to look for a seal. It now counts as an overload.
+- On a link whose handshake takes over 200 ms, a new client opens a second connection in vain, and a third beyond 1 s.
+
+A stream that lags does not move. Most merchants get too few credits to tell a slow gateway from a slow zone. The batch submitter does not hedge either, and waits 8 s for a paused gateway.
+
+## Backing off
+
+A refused call came back after the server's hint, typically 100 ms, or after its own backoff, which reached a second only at the eighth failure. Each refusal now doubles the hint, up to 2 s.
+A fixed number of retries was rejected: callers rely on a call that either succeeds or lasts its timeout.
+
+One local run offered 7,000 visits and 300 cold pages a second to a network that usually had 500, with the second rule above. 2,569 a second became final, the admitted payments' p99 was 873 ms against 82,
+and it was normal 3 s after the end. The generator shared the busy machine, so that shows that the options work, and not the capacity.
