@@ -28,13 +28,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and encodes random channels' last states on one thread, from the page cache and from the
  * disk. Arguments: the store's directory (filled if absent), the recording (created if absent), the
- * zone count, payments per block, blocks per zone, and channels per zone. Needs Linux and dd. The
- * property nereid.bundleSize selects {@link RecordBundles}.
+ * zone count, payments per block, blocks per zone, and channels per zone. Needs Linux and dd.
  */
 final class PageBenchmark {
   private static final int WARM_PAGE_SIZE = 10;
@@ -60,8 +58,6 @@ final class PageBenchmark {
   private final OfflineStore files;
   private final BlockStore store;
   private final ReadPool reads;
-  private @Nullable RecordBundles bundles;
-  private @Nullable IndexView bundleView;
 
   private PageBenchmark(Path directory, int zoneCount, int channelCount) {
     this.directory = directory;
@@ -120,7 +116,6 @@ final class PageBenchmark {
     CompletableFuture<IndexView> opened = new CompletableFuture<>();
     loop.runAndWait(() -> opened.complete(store.getIndex().openView()));
     IndexView view = opened.join();
-    openBundles(view, Integer.getInteger("nereid.bundleSize", 0));
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     for (int pass = 0; pass < PASS_COUNT; pass++) {
       long initialCalls = readIoCounter("syscr");
@@ -159,39 +154,16 @@ final class PageBenchmark {
         elapsedNanos / COLD_PAGE_COUNT / 1_000);
   }
 
-  private void openBundles(IndexView view, int bundleSize) {
-    if (bundleSize == 0) {
-      return;
-    }
-    bundles =
-        new RecordBundles(
-            loop, new LocalDisk(directory.resolve("bundles-" + bundleSize)), bundleSize);
-    if (bundles.isEmpty()) {
-      List<Address> channels = new ArrayList<>();
-      for (int index = 0; index < zoneCount * channelCount; index++) {
-        channels.add(ScriptedZone.getChannel(index % zoneCount, index / zoneCount));
-      }
-      long maxSequence =
-          channels.stream()
-              .mapToLong(it -> openHistory(view, it).findStateHead(it))
-              .max()
-              .orElseThrow();
-      System.out.printf(
-          "bundles: %d bytes a state%n",
-          bundles.writeBundles(channels, (int) maxSequence, it -> openHistory(view, it)));
-    }
-    bundleView = bundles.openView();
-  }
-
   private byte[] readLastStates(IndexView view, int stateCount) {
     int zone = random.nextInt(zoneCount);
     Address channel = ScriptedZone.getChannel(zone, random.nextInt(channelCount));
-    HistoryReader history = openHistory(view, channel);
+    HistoryReader history =
+        new HistoryReader(
+            reads.openReader(zone, view),
+            new StoreContext(
+                new Environment(loop, null, null, null, null), null, store, reads, null));
     long head = history.findStateHead(channel);
     List<StateRecord> states = new ArrayList<>();
-    if (bundles != null) {
-      states.addAll(bundles.readStates(bundleView, channel, Math.max(1, head - stateCount + 1)));
-    }
     // A slow page ends early.
     for (long from = Math.max(1, head - stateCount + 1); from + states.size() <= head; ) {
       states.addAll(
@@ -201,12 +173,6 @@ final class PageBenchmark {
               .states());
     }
     return QueryTopics.STATE_PAGE.encode(new StatePage(states, head));
-  }
-
-  private HistoryReader openHistory(IndexView view, Address channel) {
-    return new HistoryReader(
-        reads.openReader(channel.zone(), view),
-        new StoreContext(new Environment(loop, null, null, null, null), null, store, reads, null));
   }
 
   /** Removes the store's files, and no others, from the page cache. */
