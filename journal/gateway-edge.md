@@ -40,14 +40,15 @@ The certificate cannot be set once for a context: netty-tcnative refuses that wi
 
 ## At full size
 
-Single runs of the merged loop, before the polling, on hosts that lost up to 2.3 of 4 cores, where one signature verification took 38 to 45 µs instead of 30.
+Single runs of the merged loop. The first two were before the polling, on hosts that lost up to 2.3 of 4 cores, where one signature verification took 38 to 45 µs instead of 30.
 
 | Offered a second | µs a visit | Threads waiting for a core | Packets a visit |
 | --- | --- | --- | --- |
 | 18,000 | 1,088 | 0.7 | 24 |
 | 30,000, which collapsed | 1,100 | 4.2 | 29 |
+| 30,000, all final, in a later run with the polling, the 10 ms tick, fewer resets and changes to the SDK | 812 | 2.0 | 22 |
 
-**The target of 600 µs is missed, and these runs show no gain over the 849 µs on better hosts.** Both include the connections that clients opened twice.
+**The target of 600 µs is missed, and the hosts' noise exceeds the difference from 849 µs.** All include the connections that clients opened twice.
 
 ## What remains
 

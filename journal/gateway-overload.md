@@ -46,3 +46,5 @@ could not start. The load rose from 200 to 1,500 a second for 20 s.
 | Back to normal | Within 4 s |
 
 The saturation swung between 65 and 93%. Whether the pacer undershoots, or two loops and their workers on one shared core cost more than one loop, was not separated. That needs an idle machine.
+
+With one loop instead of two, the same run had a p99 of 70 ms, but only 380 to 1,250 responses a second. The load average had risen to 126, so the two runs cannot be compared, and the default stays at two.
