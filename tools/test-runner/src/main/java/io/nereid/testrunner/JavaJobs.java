@@ -14,7 +14,9 @@ import java.util.stream.Stream;
 final class JavaJobs {
   private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
 
-  /** Finds a class with tests whatever its name is. */
+  /**
+   * Finds a class with tests whatever its name is, except for a benchmark, which is run by hand.
+   */
   private static final Pattern TEST_ANNOTATION =
       Pattern.compile("^ +@\\w*Test(Factory|Template)?\\b", Pattern.MULTILINE);
 
@@ -112,6 +114,7 @@ final class JavaJobs {
         String simpleName = Path.of(path).getFileName().toString();
         String source = Files.readString(file);
         if ((simpleName.matches(".*(Test|IT)") || TEST_ANNOTATION.matcher(source).find())
+            && !simpleName.endsWith("Benchmark")
             && !source.contains("abstract class " + simpleName + " ")) {
           testClasses.add(path.replace(File.separatorChar, '.'));
         }
