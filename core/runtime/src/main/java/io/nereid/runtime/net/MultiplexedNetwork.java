@@ -85,6 +85,11 @@ public abstract class MultiplexedNetwork implements Network {
       public long getQueuedBytes(NodeId peer) {
         return MultiplexedNetwork.this.getQueuedBytes(peer);
       }
+
+      @Override
+      public boolean isReceivingFrom(NodeId peer) {
+        return MultiplexedNetwork.this.isReceivingFrom(peer);
+      }
     };
   }
 

@@ -51,6 +51,11 @@ public interface Network {
     return 0;
   }
 
+  /** Returns whether a message from {@code peer} has partly arrived, and has not stalled. */
+  default boolean isReceivingFrom(NodeId peer) {
+    return false;
+  }
+
   /**
    * Returns the network of this group replica's node in {@code zone}. It has receivers of its own,
    * and shares the connections.

@@ -238,6 +238,11 @@ public final class NettyNetwork extends MultiplexedNetwork {
     return getPeer(getGroupReplica(peer)).getQueuedBytes();
   }
 
+  @Override
+  public boolean isReceivingFrom(NodeId peer) {
+    return getPeer(getGroupReplica(peer)).isReceiving(loop.nanoTime());
+  }
+
   /** The sender's successor would send the same message, so a halt would stop every replica. */
   @Override
   protected void rejectOversizedMessage(String description) {

@@ -147,6 +147,10 @@ final class Peer implements PeerConnection.Listener {
     return connection != null && !connection.isUnresponsive(now);
   }
 
+  boolean isReceiving(long now) {
+    return Stream.of(inbound, outbound).anyMatch(it -> it != null && it.isReceiving(now));
+  }
+
   void closeConnectionsIf(Predicate<PeerConnection> condition) {
     Stream.of(inbound, outbound)
         .filter(Objects::nonNull)

@@ -70,6 +70,8 @@ final class PeerConnection extends ByteToMessageDecoder {
   private boolean awaitsReply;
   private long awaitsReplySince;
   private long lastDataTime;
+  private boolean hasPartialFrame;
+  private long partialFrameTime;
 
   PeerConnection(NettyEventLoop loop, Channel channel, SslHandler tls, Listener listener) {
     this.loop = loop;
@@ -181,6 +183,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     return !awaitsReply && now - lastDataTime >= UNRESPONSIVE_AFTER_NANOS;
   }
 
+  /** Returns true if a frame is incomplete, and has grown lately. */
+  boolean isReceiving(long now) {
+    return !closed && hasPartialFrame && now - partialFrameTime < UNRESPONSIVE_AFTER_NANOS;
+  }
+
   /** Returns true if either end refused the other's certificate or greeting. */
   boolean wasRejected() {
     return isRefused || (!hasReceived && (hasTlsError || certificate != null));
@@ -246,7 +253,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         lastDataTime = loop.nanoTime();
         owesReplySince = lastDataTime;
       }
-      if (input.readableBytes() < Integer.BYTES + length) {
+      hasPartialFrame = input.readableBytes() < Integer.BYTES + length;
+      if (hasPartialFrame) {
+        partialFrameTime = loop.nanoTime();
         return;
       }
       FrameHeader header = FrameHeader.read(input.skipBytes(Integer.BYTES));

@@ -190,6 +190,27 @@ class NettyNetworkTest {
   }
 
   @Test
+  void reportsThatALargeMessageIsArriving() throws Exception {
+    connect();
+    CompletableFuture<Void> partialArrival = new CompletableFuture<>();
+    second.loop.runAndWait(
+        () ->
+            second.loop.scheduleRepeating(
+                Duration.ofNanos(1_000),
+                () -> {
+                  if (second.network.isReceivingFrom(FIRST)) {
+                    partialArrival.complete(null);
+                  }
+                }));
+
+    first.send(SECOND, new byte[Network.MAX_MESSAGE_BYTES]);
+
+    takeNext(second.inbox);
+    assertThat(partialArrival).isCompleted();
+    waitUntil(() -> !second.loop.call(() -> second.network.isReceivingFrom(FIRST)));
+  }
+
+  @Test
   void reachesRestartedPeer() throws Exception {
     connect();
     second.loop.close();

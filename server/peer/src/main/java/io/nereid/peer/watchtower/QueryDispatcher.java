@@ -40,6 +40,9 @@ final class QueryDispatcher {
   /** A rebuild races the seal countdown, so a silent watchtower must not hold a download longer. */
   private static final Duration MAX_FAILOVER_DELAY = Duration.ofMillis(600);
 
+  /** Each attempt of a download may last this long while its answer is arriving. */
+  private static final Duration MAX_TRANSFER_TIME = Duration.ofSeconds(30);
+
   /** A client's read goes to a second watchtower if the first has not answered by then. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(60);
 
@@ -52,7 +55,6 @@ final class QueryDispatcher {
   private final Map<Long, Call<?>> calls = new HashMap<>();
 
   private final RetryBudget retryBudget;
-  private final DownloadDelay downloadDelay = new DownloadDelay();
 
   /** When each watchtower last refused an attempt or missed its timeout. */
   private final Map<NodeId, Long> failureNanos = new HashMap<>();
@@ -107,12 +109,9 @@ final class QueryDispatcher {
     if (watchtowers.size() > 1) {
       attemptMillis = Math.min(attemptMillis, MAX_FAILOVER_DELAY.toMillis());
     }
-    Duration delay = query instanceof QueryTopics.Blocks ? downloadDelay.getDelay() : Duration.ZERO;
-    attemptMillis = Math.max(attemptMillis, delay.toMillis());
     // A read that starts in the first half of its attempt usually ends before the next attempt.
     Request request = new Request(nextRequestId++, zone, query, priority, (int) attemptMillis / 2);
-    Call<T> call =
-        new Call<>(watchtowers, request, decoder, needsTwoSenders, timeout.plus(delay), callback);
+    Call<T> call = new Call<>(watchtowers, request, decoder, needsTwoSenders, timeout, callback);
     calls.put(request.requestId(), call);
     call.startRound();
   }
@@ -126,10 +125,6 @@ final class QueryDispatcher {
 
   private void receiveResponse(NodeId sender, Response response) {
     responseNanos.put(sender, loop.nanoTime());
-    Bytes body = response.body();
-    if (body != null) {
-      downloadDelay.recordAnswer(response.requestId(), sender, body.size(), loop.nanoTime());
-    }
 
     Call<?> call = calls.get(response.requestId());
     if (call != null && call.watchtowers.contains(sender)) {
@@ -149,7 +144,6 @@ final class QueryDispatcher {
     private final byte[] payload;
     private final Function<byte[], T> decoder;
     private final Predicate<T> needsTwoSenders;
-    private final long deadlineNanos;
     private final Consumer<@Nullable T> callback;
     private final Backoff backoff = new Backoff(loop.getRandom(), MIN_RETRY_DELAY, MAX_RETRY_DELAY);
     private final Deque<NodeId> untried = new ArrayDeque<>(3);
@@ -158,6 +152,7 @@ final class QueryDispatcher {
     private final List<NodeId> awaited = new ArrayList<>(3);
 
     private boolean isFirstAttempt = true;
+    private long deadlineNanos;
     private long attemptEndNanos;
     private @Nullable T emptyAnswer;
 
@@ -223,16 +218,24 @@ final class QueryDispatcher {
       attemptEndNanos = loop.nanoTime() + timeoutNanos;
       awaited.remove(watchtower);
       awaited.add(watchtower);
-      if (request.query() instanceof QueryTopics.Blocks) {
-        downloadDelay.recordAttempt(request.requestId(), watchtower, loop.nanoTime());
-      }
       network.sendBytes(watchtower, QueryTopics.REQUESTS.id(), payload);
+      long startNanos = loop.nanoTime();
       setTimer(
           isHedged ? HEDGE_DELAY.toNanos() : timeoutNanos,
-          () -> {
-            failureNanos.put(watchtower, loop.nanoTime());
-            startAttempt();
-          });
+          () -> expireAttempt(watchtower, startNanos));
+    }
+
+    /** On a slow link, a second copy of a large answer would only delay the first. */
+    private void expireAttempt(NodeId watchtower, long startNanos) {
+      if (request.query() instanceof QueryTopics.Blocks
+          && loop.nanoTime() - startNanos < MAX_TRANSFER_TIME.toNanos()
+          && awaited.stream().anyMatch(network::isReceivingFrom)) {
+        deadlineNanos += MAX_FAILOVER_DELAY.toNanos();
+        setTimer(MAX_FAILOVER_DELAY.toNanos(), () -> expireAttempt(watchtower, startNanos));
+      } else {
+        failureNanos.put(watchtower, loop.nanoTime());
+        startAttempt();
+      }
     }
 
     private void setTimer(long delayNanos, Runnable task) {

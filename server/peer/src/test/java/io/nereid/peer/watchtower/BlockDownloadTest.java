@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -12,11 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Downloads of blocks from three watchtowers whose answers take a given time. */
@@ -29,6 +31,7 @@ class BlockDownloadTest {
   private QueryDispatcher dispatcher;
   private Host replica;
   private int answerCount;
+  private boolean isArriving;
 
   @BeforeEach
   void startNodes() {
@@ -36,38 +39,58 @@ class BlockDownloadTest {
     replica =
         simulation.addNode(
             Topologies.createNode(NodeId.ofReplica(0, 0)),
-            env -> dispatcher = new QueryDispatcher(env.loop(), env.network()));
+            env -> dispatcher = new QueryDispatcher(env.loop(), wrapNetwork(env.network())));
     simulation.runFor(Duration.ofSeconds(1));
   }
 
-  /** 7 s is beyond the first download's deadline. */
+  /** 20 s is beyond the call's timeout. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 7})
-  void fetchesEachAnswerOnceOverASlowLink(int secondsPerAnswer) {
+  @ValueSource(ints = {2, 20})
+  void asksOnceWhileTheAnswerIsArriving(int secondsPerAnswer) {
     answerDelays = _ -> Duration.ofSeconds(secondsPerAnswer);
-    downloadBlocks();
-    simulation.runFor(Duration.ofSeconds(2));
-    answerCount = 0;
+    isArriving = true;
 
-    for (int i = 0; i < 5; i++) {
-      assertThat(downloadBlocks()).isPresent();
-    }
+    assertThat(downloadBlocks()).isPresent();
 
-    assertThat(answerCount).isEqualTo(5);
+    assertThat(answerCount).isEqualTo(1);
   }
 
-  @Test
-  void keepsFailingOverQuicklyFromASlowWatchtower() {
-    answerDelays = node -> Duration.ofMillis(node.index() == 0 ? 3_000 : 10);
-    for (int i = 0; i < 3; i++) {
-      long startNanos = replica.getLoop().nanoTime();
+  @ParameterizedTest
+  @CsvSource({"false, 600", "true, 30000"})
+  void failsOverFromASilentWatchtowerAndFromAnEndlessAnswer(boolean isEndless, int expectedMillis) {
+    answerDelays = node -> node.index() == 0 ? Duration.ofHours(1) : Duration.ofMillis(10);
+    isArriving = isEndless;
+    long startNanos = replica.getLoop().nanoTime();
 
-      assertThat(downloadBlocks()).isPresent();
+    assertThat(downloadBlocks()).isPresent();
 
-      assertThat(Duration.ofNanos(replica.getLoop().nanoTime() - startNanos))
-          .isBetween(Duration.ofMillis(600), Duration.ofMillis(700));
-      simulation.runFor(Duration.ofSeconds(10));
-    }
+    assertThat(Duration.ofNanos(replica.getLoop().nanoTime() - startNanos).toMillis())
+        .isBetween((long) expectedMillis, expectedMillis + 700L);
+  }
+
+  /** The simulated network delivers whole messages, so this one adds their partial arrival. */
+  private Network wrapNetwork(Network network) {
+    return new Network() {
+      @Override
+      public NodeId getLocalNode() {
+        return network.getLocalNode();
+      }
+
+      @Override
+      public void sendBytes(NodeId destination, int topicId, byte[] payload) {
+        network.sendBytes(destination, topicId, payload);
+      }
+
+      @Override
+      public void subscribeBytes(int topicId, BiConsumer<NodeId, byte[]> receiver) {
+        network.subscribeBytes(topicId, receiver);
+      }
+
+      @Override
+      public boolean isReceivingFrom(NodeId peer) {
+        return isArriving;
+      }
+    };
   }
 
   private void serve(Environment env) {
@@ -99,7 +122,7 @@ class BlockDownloadTest {
                     Function.identity(),
                     WatchtowerClient.BULK_TIMEOUT,
                     body -> results.add(Optional.ofNullable(body))));
-    simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(30));
+    simulation.runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
     return results.getFirst();
   }
 }
