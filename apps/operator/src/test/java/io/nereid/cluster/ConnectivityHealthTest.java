@@ -131,6 +131,19 @@ class ConnectivityHealthTest {
   }
 
   @Test
+  void leaderThatHandsOverForLackOfAGatewayIsStillReported() {
+    NodeId leader = cluster.waitForLeader(0);
+    simulation.getNetwork().partition(List.of(simulation.getHost(leader)), List.of(gateway));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(listChecks()).containsExactly(leader + " disconnected");
+    assertThat(cluster.waitForLeader(0)).isNotEqualTo(leader);
+
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
   void replicaThatMissesAWholeZoneIsTheOnlyProblem() {
     Host leader = simulation.getHost(cluster.waitForLeader(0));
     simulation.getNetwork().partition(List.of(leader), cluster.listReplicas(1));

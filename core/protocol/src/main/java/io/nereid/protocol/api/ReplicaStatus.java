@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param quorumWatchtowers on a leader, the watchtowers that answer it and of which any two release
  *     a block
  * @param silentReplicas the replicas of other groups that it has not heard from in the last 5 s
+ * @param heardGatewayCount the gateways that it has heard from in the last 5 s
  */
 public record ReplicaStatus(
     String node,
@@ -35,4 +36,5 @@ public record ReplicaStatus(
     Int128 titlesTotal,
     @Nullable Integer reportingPeerCount,
     @Nullable List<String> quorumWatchtowers,
-    @Nullable List<String> silentReplicas) {}
+    @Nullable List<String> silentReplicas,
+    @Nullable Integer heardGatewayCount) {}

@@ -43,6 +43,7 @@ final class ConnectivityRules {
     List<Problem> problems = new ArrayList<>();
     replicasByZone.values().forEach(replicas -> checkReplicas(replicas, problems));
     problems.addAll(listRouteProblems(nodes, problems));
+    replicasByZone.values().forEach(replicas -> checkGatewayRoutes(replicas, problems));
     boolean isLedgerReady =
         nodes.stream().anyMatch(node -> node.name().equals(NodeId.LEDGER) && node.isReady());
     for (NodeStatus node : nodes) {
@@ -84,6 +85,27 @@ final class ConnectivityRules {
         (node, status) -> {
           if (minCount < PEER_COUNT && Objects.equals(status.reportingPeerCount(), minCount)) {
             String message = "hears %d of its %d peers".formatted(minCount, PEER_COUNT);
+            out.add(createProblem(node, status.zone(), message));
+          }
+        });
+  }
+
+  /** A leader that misses a gateway hands over, so only its count still shows the broken route. */
+  private static void checkGatewayRoutes(Map<NodeId, ReplicaStatus> replicas, List<Problem> out) {
+    int maxCount =
+        replicas.values().stream()
+            .map(ReplicaStatus::heardGatewayCount)
+            .filter(Objects::nonNull)
+            .reduce(0, Math::max);
+    replicas.forEach(
+        (node, status) -> {
+          Integer count = status.heardGatewayCount();
+          if (count != null
+              && count < maxCount
+              && out.stream().noneMatch(it -> node.equals(it.node()))) {
+            String message =
+                "hears %d gateways, and another replica of its zone hears %d"
+                    .formatted(count, maxCount);
             out.add(createProblem(node, status.zone(), message));
           }
         });

@@ -9,6 +9,7 @@ import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.Leader;
+import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.replica.Replica;
 import io.nereid.zone.state.ChainHead;
@@ -129,6 +130,7 @@ final class StatusApi {
           Int128.ZERO,
           null,
           null,
+          null,
           null);
     }
     ZoneState state = machine.getState();
@@ -155,6 +157,7 @@ final class StatusApi {
         leader == null
             ? null
             : leader.listQuorumWatchtowers().stream().map(NodeId::toString).toList(),
-        context.routes().listSilentReplicas().stream().map(NodeId::toString).toList());
+        context.routes().listSilentReplicas().stream().map(NodeId::toString).toList(),
+        context.gateways().getEndpoint().countHeardGateways(RouteMonitor.SILENCE));
   }
 }

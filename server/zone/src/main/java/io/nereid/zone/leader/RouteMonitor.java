@@ -21,9 +21,11 @@ public final class RouteMonitor {
   /** A route counts as working for this long after a heartbeat, which tolerates one loss. */
   public static final Duration ROUTE_TIMEOUT = Duration.ofMillis(2_500);
 
+  /** A status reports a route as broken after this long. */
+  public static final Duration SILENCE = Duration.ofSeconds(5);
+
   private static final Topic<Heartbeat> TOPIC = Topic.of(51, Heartbeat.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration SILENCE = Duration.ofSeconds(5);
 
   /** Long enough for the other end of a broken route to hand over. */
   private static final Duration PRECEDENCE_DELAY = Duration.ofSeconds(4);
