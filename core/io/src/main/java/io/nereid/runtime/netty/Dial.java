@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Dial {
-  /** The wait for an address, or for a lookup, before the next candidate is tried too. */
+  /** The wait for an address before the next one is tried too. */
   private static final Duration ATTEMPT_DELAY = Duration.ofMillis(250);
+
+  /** The wait for a lookup before stale addresses are tried. A failover may be waiting for it. */
+  private static final Duration LOOKUP_DELAY = Duration.ofMillis(20);
 
   private final NettyEventLoop loop;
   private final Function<InetAddress, ChannelFuture> connector;
@@ -60,7 +63,7 @@ final class Dial {
     }
     isResolving = true;
     nextAttempt =
-        loop.schedule(ATTEMPT_DELAY, () -> addAddresses(resolver.listStaleAddresses(host)));
+        loop.schedule(LOOKUP_DELAY, () -> addAddresses(resolver.listStaleAddresses(host)));
     resolver
         .resolveHost(host)
         .exceptionally(unknownHost -> resolver.listStaleAddresses(host))
