@@ -3,7 +3,7 @@
 **Problem.** `.ci/run` took 39 to 47 minutes on 32 cores, about as long as on 2. Suites and modules ran in turn, because running them together had
 [starved the clusters](bug-starved-test-clusters.md). The goal was 15 minutes, with every test and assertion.
 
-All numbers are from one virtual machine with 32 cores of an AMD EPYC. Other builds and tests kept its load average between 70 and 200, so CPU seconds say more than durations.
+All numbers are from one virtual machine with 32 cores of an AMD EPYC. Except for the result, other builds and tests kept its load average between 70 and 200, so CPU seconds say more than durations.
 
 ## Options
 
@@ -28,6 +28,16 @@ With 8 CPUs for every cluster, the rows of `.ci/test-costs.txt` would add up to 
   Claiming tests dynamically would balance better, but a test's predecessors in a shared cluster would then vary between runs. JUnit evaluates no condition for a dynamic test, so `ExitScenariosIT` became parameterized.
 - **Order.** Longest first, and no job overtakes one that waits for CPUs. That leaves a few CPUs idle, but a job of 8 cannot be delayed until the end.
 - **Lint.** The build took 118 s with the static analysis, on about four cores. The analysis is now a job of 209 CPU seconds that compiles into its own directory.
+
+## Result
+
+One run of `.ci/run` in a fresh clone of 34c48467, on 29 reserved cores while other work had the last three, took **14 min 58 s**, including the download of two tools. The build took 31 s.
+Its 145 jobs held 93% of the CPUs and used 15,700 CPU seconds, two thirds of what they held. 4,034 tests passed and 8 failed. Seven failures were defects of that commit, and the eighth was
+`HotZoneIT`, whose expected failure no longer occurred on 8 exclusive CPUs. None was a missed deadline. The queue was not timed on 32 cores or on 2.
+
+Pinning does not protect a job from other programs. At a load average of 90, two of `ChaosIT`'s 16 tests failed on 3 shared CPUs: a restart took 36 s, and a zone had no leader at the start of a drain.
+
+The next gain is in the jobs that mostly wait: `PartitionHealthTest`, `ProcedureFaultsTest` and `MerchantFaultsIT` hold 2 CPUs for 960 s, and use less than one.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@ Past runs, each on the commit that it names. docs/testing.md describes the tests
 
 ## The test suite
 
-On 2 virtual cores of an AMD EPYC (`taskset -c 0,1 bash .ci/run`), the build and its checks take 3 minutes, the tests on real processes 29,
+[The test queue](test-queue.md) has the runs since it was built. Before it, on 2 virtual cores of an AMD EPYC (`taskset -c 0,1 bash .ci/run`), the build and its checks take 3 minutes, the tests on real processes 29,
 the unit tests 7 and the TypeScript packages 5, or 43 minutes in all.
 
 ## `random`

@@ -48,7 +48,7 @@ JDK. Giving PKIX the native provider that Ed25519 has already loaded cut the 150
 After a silent partition, TCP's retransmission backoff can keep a connection mute for as long again.
 Three options were rejected without a measurement:
 
-- Periodic heartbeats cost traffic on thousands of idle connections.
+- Periodic heartbeats cost traffic on thousands of idle connections. [A probe every 5 s](peer-routes.md) was added later.
 - `TCP_USER_TIMEOUT` needs the native transport, and sees nothing behind a proxy.
 - Closing on a timeout discards messages whenever a peer merely pauses, and starts a handshake
   storm exactly when a machine is overloaded.
