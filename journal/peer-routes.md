@@ -54,4 +54,5 @@ Both scripts then had at least 90% of their payments final in the last 20 s of t
 ## The transport's cost
 
 All messages of one loop pass to a peer already left as one write. In a profile of a zone server at full size, the transport had 9% of the Java samples and 0.6% of the allocated bytes, most of them the received payloads.
-Between a gateway and the servers, 18% of the packets were bare acknowledgements. Setting `TCP_QUICKACK` to 0 again after each delayed one might save some; it was not tried.
+In a local benchmark of 6 zones at 1,000 payments a second, a server sent 1,673 messages in 1,672 data segments and 480 bare acknowledgements. Under `strace` it made 1,302 `sendto` calls and no `writev` in 4 s, in which it sent about 1,500 messages.
+So packets fall only with the number of frames, and the write path was left as it is. At full size, between a gateway and the servers, 18% of the packets were bare acknowledgements. Setting `TCP_QUICKACK` to 0 again after each delayed one might save some; it was not tried.
