@@ -7,7 +7,7 @@ The mean of the slowest 1% of payments had 16.3 s of `connection`, and 0.2 s of 
 | --- | --- |
 | None | 99.3% final at 30,000 a second, and a payer's p99 of 17 s |
 | Ask the next gateway too if the first *answer* takes 150 ms. After a reset, try two others at once, and then back off from 25 ms | On worse hosts. At 18,000 a second a sixth of the visits hedged, since the answer includes the zone's latency. At 30,000, gateways reset 19,000 connections a second, and the median was 2.9 s |
-| **Ask it only if the *handshake* has no answer in 200 ms. After a reset, try one other at once, and then wait 0.5, 1 and 2 s, or up to twice that** | Not measured at full size |
+| **Ask it only if the *handshake* has no answer in 200 ms. After a reset, try one other at once, and then wait 0.5, 1 and 2 s, or up to twice that** | On noisy hosts, every payment was final at 30,000 a second, with a median of 207 ms and a p99 of 2.9 s. The slowest 1% had 1.3 s of `connection`. 284,000 connections lost a hedge, and 46,000 first reads were disconnected, against 1.3 million. The servers had changed too |
 
 - The losing connection is reset as soon as the other answers. Otherwise a network that is slow everywhere would do two handshakes for each visit.
 - A client whose own timer is late, or that has the server's answer in its queue, does not hedge. Late generators had hedged three times as often as the others.

@@ -13,7 +13,7 @@ The load was 1,000 visits a second, to 48 zones with 6,000 merchants.
 | 38d83f2c | 1,966; 1,540; 1,615 | 1,062; 740; 769 |
 | Now | 1,536; 1,768; 1,696 | 835; 941; 758 |
 
-At full size it took 1,868 µs at 30,000 a second, and 2,304 on worse hosts while retries overloaded the gateways.
+At full size it took 1,868 µs at 30,000 a second, 2,304 on worse hosts while retries overloaded the gateways, and 1,941 with all the changes below.
 
 ## Where it goes
 
@@ -51,9 +51,9 @@ An overloaded generator, whose loops never sleep, took 1,350 µs.
 - **Choosing the number of loops by CPU time alone.** A loop that waits for a core looks idle, so the generator used too few, and 3 to 11% of the payments became final. A backlog of starts now adds loops too.
 - **One queue for starts and handshakes.** Under a backlog, a started visit's handshake waited behind thousands of starts and timed out. Starts now come last.
 - **Six loops in each of two processes on six cores**, and then at most three: with six, 8.5 threads waited for a core. With two, at 562 visits a second on hosts that lost a third of their CPU,
-  two shards fell 19 s behind beside idle cores. The limit is now a loop for each 230 visits a second, which has not run at full size.
+  two shards fell 19 s behind beside idle cores. The limit is now a loop for each 230 visits a second. With it, the worst shard's lateness had a p99 of 202 ms at 30,000 a second, and that of all shards 28 ms.
 - **The busiest merchant on one thread.** It caught up at about 7,700 credits a second while it was paid 5,000. It now verifies on workers, as the SDK does elsewhere.
-  That the thread was the limit is a guess, since its pages were also being refused.
+  That the thread was the limit is a guess, since its pages were also being refused. In the last full-size run its median was 209 ms, and its payers' 202.
 
 ## What is left
 
