@@ -33,7 +33,7 @@ With 8 CPUs for every cluster, the rows of `.ci/test-costs.txt` would add up to 
 
 One run of `.ci/run` in a fresh clone of 34c48467, on 29 reserved cores while other work had the last three, took **14 min 58 s**, including the download of two tools. The build took 31 s.
 Its 145 jobs held 93% of the CPUs and used 15,700 CPU seconds, two thirds of what they held. 4,034 tests passed and 8 failed. Seven failures were defects of that commit, and the eighth was
-`HotZoneIT`, whose expected failure no longer occurred on 8 exclusive CPUs. None was a missed deadline. The queue was not timed on 32 cores or on 2.
+`HotZoneIT`, whose expected failure no longer occurred on 8 exclusive CPUs. None was a missed deadline. The queue was not timed on 32 cores. On 2, where only a selection was run, the jobs go one at a time, and their durations in this run add up to 130 minutes.
 
 Pinning does not protect a job from other programs. At a load average of 90, two of `ChaosIT`'s 16 tests failed on 3 shared CPUs: a restart took 36 s, and a zone had no leader at the start of a drain.
 
