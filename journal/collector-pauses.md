@@ -64,3 +64,10 @@ No run had an allocation stall. ZGC's long pauses are probably waits for a threa
 
 ZGC has no heap that grows only with live data: above `SoftMaxHeapSize` it collects without a break, and without that option it fills the heap limit. So a node sets the option each second, from the old generation's size.
 The channels and the title tree were in primitive arrays already. They stay on the heap, where ZGC has no reference in them to trace.
+
+### At full size
+
+The first target was the live data, an eighth of them, and half of the configured size. A server with 1.9 GB of live data then had 0.8 GB of room: a young collection started every 1 to 2 s, ran for 0.3 to 0.8 s and
+freed about 250 MB. The collector's threads took 0.16 of a core, against 0.03 for G1's. The target is now twice the live data; that gain is not measured yet.
+
+The pauses that the collector itself reported in two recordings of 15 s were under 0.3 ms. The servers' logs still had up to 12 of 45 to 79 pauses above 2 ms, and the longest was 47 ms. Other tenants took up to a core of those hosts.

@@ -32,3 +32,25 @@ The leader still visits each of its zones' links every 100 ms, without a message
 | **A round takes inputs while it is open. Each 32 signatures go to a worker, and the loop checks the rest at the end** | Chosen |
 
 The gain in latency was not measured by itself: the machine had a load average of 40 to 130 on 32 cores.
+In two runs at full size and 30,000 payments a second, on hosts of different speed, a round's last checks took a mean of 1.2 and 3.8 ms.
+
+## An idle network
+
+128 zones on three servers, at one payment a second, with audits. One run each, at a load average of 77 and 55.
+
+| Build | Zone servers, cores | Their writes, MB/s | Watchtowers, cores | Their writes, MB/s |
+| --- | --- | --- | --- | --- |
+| 38d83f2c | 0.9 | 1.0 | 0.4 | 1.7 |
+| With group links, a compressed log and ZGC | 0.4 | 0.85 | 0.4 | 1.7 |
+
+**An idle zone still writes its whole books in every epoch**: 48 bytes for each zone, in the checkpoint that the audit needs. The block encoding could pack them without changing a leaf's hash, which
+would leave about 10 bytes for a link that was ever used. But the archive compares a re-encoded block with the stored bytes, and a page's outline holds offsets into them. So a stored block
+must first say which encoding it has. That was not built.
+
+## Not changed
+
+| Idea | Why not |
+| --- | --- |
+| Another round interval than 5 to 10 ms | At full size, commits took 6 to 12 ms, so rounds were 10 ms apart, and the leader's loop already used 0.66 of a core. Local runs at 5 and 10 ms took 304 and 282 µs a payment, but both had a median of 137 ms at a load average of 100, so they decide nothing |
+| The payer's receipt straight from the recipient's zone | It saves one hop of about 1 ms. A skeleton of the protocol had a median of 20 to 30 ms with it and 22 to 29 without, for 5% more CPU |
+| Encoding receipts on a worker | They are about a tenth of the Java time of a leader's loop at full size, in pieces of microseconds. Two more thread wake-ups took 0.15 ms each there, and 2 to 4 ms at the p99 |
