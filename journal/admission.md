@@ -38,6 +38,6 @@ One run each, on shared cores at a load average of 30 to 100, unless it says idl
 | `hot-zone`, on eight idle CPUs | Passed, which no earlier build had |
 | `hot-zone` | The neighbors' p50 and p99 were 57 and 147 ms, at 13,000 final payments a second. **That misses the limit of 100** |
 | The same, with 70% of the window | 36 and 140 ms, at 3,800 a second, in a run that was slow before the fault too. The compilers took about 30% of the zone's CPU. Not adopted |
-| `overload --zones 2 --seconds 10 --seed 77112` | **Failed.** Goodput was 8,264 a second without backpressure and 11,245 with it, against a best phase of 14,665. The warm phases ranged from 9,972 to 12,758, so the second is within the noise, and the first is not. [Earlier builds](overload.md#why-the-scenarios-results-varied) missed it too, and none ran beside this one |
+| `overload --zones 2 --seconds 10 --seed 77112` | **Failed.** Goodput was 8,264 a second without backpressure and 11,245 with it, against a best phase of 14,665. The last nine phases ranged from 9,972 to 12,758, so the second is within the noise, and the first is not. [Earlier builds](overload.md#why-the-scenarios-results-varied) missed it too, and none ran beside this one |
 
 In a profile of clients without backoff on cold JVMs, parsing submissions and shedding them took about 4% of the zone replicas' CPU time, so that is an unlikely cause.

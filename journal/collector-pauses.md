@@ -68,6 +68,6 @@ The channels and the title tree were in primitive arrays already. They stay on t
 ### At full size
 
 The first target was the live data, an eighth of them, and half of the configured size. A server with 1.9 GB of live data then had 0.8 GB of room: a young collection started every 1 to 2 s, ran for 0.3 to 0.8 s and
-freed about 250 MB. The collector's threads took 0.16 of a core, against 0.03 for G1's. The target is now twice the live data; that gain is not measured yet.
+freed about 250 MB. The collector's threads took 0.16 of a core, against 0.03 for G1's. With a target of twice the live data, a later run on other hosts had half as many pauses, and 0.13 of a core. Its servers took 4.3 GiB instead of 3.1.
 
 The pauses that the collector itself reported in two recordings of 15 s were under 0.3 ms. The servers' logs still had up to 12 of 45 to 79 pauses above 2 ms, and the longest was 47 ms. Other tenants took up to a core of those hosts.
