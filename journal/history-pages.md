@@ -83,8 +83,8 @@ refused page. All nodes and both generators shared the 8 cores and one disk.
 | 3 | 18; 104 | 139; 448 | 182 |
 
 The first guess was the disk, but a warm flood was as bad. The second was that the read threads kept the acceptor from the cores, so history was limited to half of them by its CPU time.
-With the watchtowers on three cores of their own, the release's p99 in a flood was then 19, 13 and 12 ms, against 13 and 26 without the limit, and 8 to 56 without any flood. History's threads already
-have a lower priority, so the limit was dropped. Most of the added latency was outside the commit and the release. The test needs separate machines, and a disk with limited operations a second,
+With the watchtowers on three cores of their own, the release's p99 in a flood was then 19, 13 and 12 ms, against 13, 26 and 96 without the limit, and 8 to 56 without any flood. The run with 96 had a commit p99 of 87,
+which no watchtower affects. Noise thus hid any gain, and history's threads already have a lower priority, so the limit was dropped. Most of the added latency was outside the commit and the release. The test needs separate machines, and a disk with limited operations a second,
 since nothing yet slows history when it delays the acceptor's syncs.
 
 ## The compact encoding
