@@ -84,7 +84,7 @@ public final class JvmOptions {
           listPauselessHeapOptions(512 + 48 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount);
       // Holds the caches and each zone's tables. Every payment would wait for G1's pauses
       // (journal/acceptor.md).
-      case WATCHTOWER -> listPauselessHeapOptions(768 + 24 * zoneCount);
+      case WATCHTOWER -> listPauselessHeapOptions(448 + 28 * zoneCount);
       // A visit outlives a young collection, so G1 would pause to copy it (journal/gateways.md).
       case GATEWAY ->
           Stream.concat(listPauselessHeapOptions(1_024).stream(), DEFAULT_INLINING.stream())
