@@ -27,5 +27,5 @@ each record decoded and hashed a whole block. The limit again covers the whole r
 and three rebuilds. It was stopped for lack of time. The other nine passes have not run on real processes since the archive stores packs. At `--rate 100` the totals file did not appear within the first wait's 120 s.
 
 **Runs with the restored limit.** Both used `--zones 4 --servers 3 --gateways 1 --rate 300 --seed 839201`, on 8 shared cores at a load average of 35 to 85. The first failed before its first fault: a watchtower now merges the rows of busy
-channels in memory, so those of 2,000 shoppers never reached the 1 MiB that writes the totals file. With that threshold counted before merging, the second injected 69 faults without a violation, and completed 3 of the 16 passes
-before it was stopped after 10 minutes. No run has reached the end.
+channels in memory, so those of 2,000 shoppers never reached the 1 MiB that writes the totals file. With that threshold counted before merging, the second injected 69 faults, and completed 3 of the 16 passes
+before it was stopped after 10 minutes. Its one violation, the exit of a watchtower that was starting, coincides with that stop's SIGTERM, which is the inferred cause. No run has reached the end.
