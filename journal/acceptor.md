@@ -77,6 +77,7 @@ Neither shows a gain; it stays for the two wake-ups that it removes. Syncing on 
 
 **Totals.** A new row cost three times its 72 bytes in rewrites of its zone's file, and now costs twice. Rows of busy channels also merge in memory first. The first version of that loaded an old row for each new one,
 and cost 2 µs a payment with uniform recipients; with a tag in each slot, no cost was measurable. The bytes that it saves at full size are not measured.
+Merging also kept a zone with few channels below the minimum for a flush, which stopped the scenario `stale-file` from starting. That minimum now counts rows before they merge.
 
 ## What stands in the way
 

@@ -19,8 +19,10 @@ final class NewRows {
 
   private final Encoder rows = new Encoder();
   private final Encoder lastRow = new Encoder();
+  private long addedCount;
 
   void addRow(ExitTotals row) {
+    addedCount++;
     long hash = row.owner().value().word1();
     int slot = (int) hash & (SLOT_COUNT - 1);
     byte tag = (byte) (hash / SLOT_COUNT);
@@ -34,6 +36,11 @@ final class NewRows {
     TotalsRows.CODEC.write(rows, row);
     recentRowEnds[slot] = rows.size();
     recentTags[slot] = tag;
+  }
+
+  /** Returns the size of all added rows, including the merged ones. */
+  long getAddedByteCount() {
+    return addedCount * TotalsRows.ROW_BYTES;
   }
 
   int getByteCount() {

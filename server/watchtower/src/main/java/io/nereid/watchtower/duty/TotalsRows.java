@@ -24,7 +24,7 @@ final class TotalsRows {
     Hash.BYTES, Hash.BYTES + Long.BYTES, Hash.BYTES + 3 * Long.BYTES, Hash.BYTES + 5 * Long.BYTES
   };
 
-  private static final int ROW_BYTES = FIELD_OFFSETS[FIELD_OFFSETS.length - 1];
+  static final int ROW_BYTES = FIELD_OFFSETS[FIELD_OFFSETS.length - 1];
 
   private TotalsRows() {}
 

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class TotalsTable implements PayoutComparison.TotalsSource {
   private static final Logger LOG = LoggerFactory.getLogger(TotalsTable.class);
 
+  /** Counted before merging, so that a zone with few channels is flushed too. */
   private static final int MIN_FLUSH_BYTES = 1 << 20;
 
   /** A flush rewrites the file, so the new rows must be at least this part of its size. */
@@ -219,7 +220,8 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
 
   boolean isFlushDue() {
     return !busy
-        && (newRows.getByteCount() >= Math.max(MIN_FLUSH_BYTES, fileBytes / FILE_BYTES_PER_NEW_BYTE)
+        && ((newRows.getAddedByteCount() >= MIN_FLUSH_BYTES
+                && newRows.getByteCount() >= fileBytes / FILE_BYTES_PER_NEW_BYTE)
             || loop.nanoTime() - flushedNanos >= FLUSH_PERIOD.toNanos());
   }
 

@@ -56,6 +56,7 @@ class TotalsRowsTest {
 
     assertThat(TotalsRows.mergeRows(new byte[0], merged.copyRows(), 1))
         .isEqualTo(TotalsRows.mergeRows(new byte[0], all.toByteArray(), 1));
+    assertThat(merged.getAddedByteCount()).isEqualTo(all.size());
     assertThat(merged.getByteCount()).isLessThan(all.size() * 51 / 100);
   }
 
