@@ -24,6 +24,7 @@ import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.zone.leader.LinkUpdate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -53,16 +54,31 @@ class ForgedBlockTest extends ZoneFixture {
 
   @Test
   void refusesAReadThatMeetsAnInvalidProof() {
+    assertRefusesArrival(List.of(0));
+  }
+
+  /** A watchtower takes the paths of a segment of this size from its copy of the source block. */
+  @Test
+  void refusesAReadWhoseProofIndexExceedsTheSourceBlock() {
+    assertRefusesArrival(IntStream.range(1_000, 1_033).boxed().toList());
+  }
+
+  private void assertRefusesArrival(List<Integer> proofIndices) {
     pay(alice, carol, 10);
     SignedTransfer transfer = carol.sign(bob, 5).transfer();
     stopZone();
-    List<Entry> entries =
-        List.of(
-            new Entry.Arrival(
-                sentBlocks.lastEntry().getValue().signedHeader(),
-                new Multiproof(List.of(0), List.of())),
-            new Entry.Credit(
-                transfer, 1, new CreditOpening(1, Hash.ZERO, 0, Totals.ZERO, Hash.ZERO)));
+    List<Entry> entries = new ArrayList<>();
+    entries.add(
+        new Entry.Arrival(
+            sentBlocks.lastEntry().getValue().signedHeader(),
+            new Multiproof(proofIndices, List.of())));
+    for (int sequence = 1; sequence <= proofIndices.size(); sequence++) {
+      entries.add(
+          new Entry.Credit(
+              transfer,
+              sequence,
+              new CreditOpening(sequence, Hash.ZERO, 0, Totals.ZERO, Hash.ZERO)));
+    }
     BooksAccumulator books = new BooksAccumulator(Books.createEmpty(2));
     sentBlocks.values().forEach(block -> block.entries().forEach(books::apply));
     entries.forEach(books::apply);

@@ -126,10 +126,16 @@ public abstract class ProvenEntries {
     return new DebitSegment(arrival.source(), arrival.proof(), first, transfers).rebuildTree();
   }
 
+  /** Returns null for an index outside {@code block}, so that the tree's rebuild rejects it. */
   private static @Nullable Inclusion findPeerInclusion(
       PeerBlocks peers, SignedHeader block, Multiproof proof, int offset) {
-    return proof.indices().size() <= MAX_SMALL_SEGMENT_SIZE
+    List<Integer> indices = proof.indices();
+    if (indices.size() <= MAX_SMALL_SEGMENT_SIZE || offset >= indices.size()) {
+      return null;
+    }
+    int index = indices.get(offset);
+    return index < 0 || index >= block.header().entryCount()
         ? null
-        : peers.findInclusion(block, proof.indices().get(offset));
+        : peers.findInclusion(block, index);
   }
 }
