@@ -109,10 +109,14 @@ public final class HotZone implements Scenario {
     Outcome outcome = payer.payNewChannel(recipientZone, 1);
     long millis = Waits.measureMillis(startTime);
     run.recordMeasurement(key, millis);
-    run.requireTiming(
-        outcome instanceof Outcome.Final && millis <= MAX_PAYMENT_MILLIS,
+    run.require(
+        outcome instanceof Outcome.Final,
         "Fairness",
-        "%s is %d with the outcome %s, expected a final one within %d"
-            .formatted(key, millis, outcome.getClass().getSimpleName(), MAX_PAYMENT_MILLIS));
+        "the outcome of %s is %s, expected Final"
+            .formatted(key, outcome.getClass().getSimpleName()));
+    run.requireTiming(
+        millis <= MAX_PAYMENT_MILLIS,
+        "Fairness",
+        "%s is %d, expected at most %d".formatted(key, millis, MAX_PAYMENT_MILLIS));
   }
 }
