@@ -280,6 +280,7 @@ public final class RecordLog implements AutoCloseable {
     endPosition = position;
     durablePosition = Math.min(durablePosition, position);
     pendingTruncation = Math.min(pendingTruncation, position);
+    // After durablePosition: a lock-free read that sees the new count must see the new position.
     truncationCount++;
     changeCount++;
   }

@@ -94,6 +94,15 @@ public final class BlockAcceptor {
     loop.execute(() -> log.flush(() -> feed.post(_ -> callback.run())));
   }
 
+  /** Runs {@code callback} once history has a state of {@code zone} from after this call. */
+  public void awaitUpdate(int zone, Runnable callback) {
+    loop.execute(
+        () -> {
+          feed.markChanged(zone);
+          feed.post(_ -> callback.run());
+        });
+  }
+
   /** Causes one {@link LogEvent.CheckpointTaken}. */
   public void requestCheckpoint() {
     loop.execute(log::takeCheckpoint);

@@ -79,12 +79,14 @@ final class ExitDuty {
         : exits.keySet().stream().skip(skippedCount).toList();
   }
 
-  /** Returns the indices of the exits that may still need a challenge. */
+  /** Returns the indices of the sealed zone's exits that may still need a challenge. */
   BitSet findUnchecked() {
+    // Until the acceptor's update with the seal arrives, history may lack a debit of any exit.
+    boolean isHistoryBehind = !context.archive().getStatus().sealed();
     BitSet indices = new BitSet();
     int index = 0;
     for (Address channel : exits.keySet()) {
-      indices.set(index++, challenges.contains(channel));
+      indices.set(index++, isHistoryBehind || challenges.contains(channel));
     }
     return indices;
   }

@@ -118,15 +118,25 @@ final class PayoutComparison {
       task.payout.queued = false;
       batch.add(new Comparison(task, task.payout.paidTotal, task.payout.depositTotal));
     }
+    // An earlier status may lack the block of a credit that justifies one of these payouts.
+    archive.awaitUpdate(this::readBatchAfterBackfill);
+  }
+
+  private void readBatchAfterBackfill() {
     ArchiveStatus status = archive.getStatus();
-    readBatch(status.stored().height(), status.booksHeight());
+    if (status.awaitingBackfill()) {
+      loop.schedule(RETRY_DELAY, this::readBatchAfterBackfill);
+    } else {
+      readBatch(status.stored().height(), status.booksHeight());
+    }
   }
 
   /**
    * Two watchtowers have synced the credit that justifies a payout, but one of them may not know of
    * its release yet, and reads omit it until then. An overpayment therefore counts only once the
-   * blocks up to {@code syncedHeight}, the height at the start of the batch, are actionable or cut,
-   * and so are those up to {@code booksHeight}, which may have been on one other watchtower only.
+   * blocks up to {@code syncedHeight}, the acceptor's height after the batch began, are actionable
+   * or cut, and so are those up to {@code booksHeight}, which may have been on one other watchtower
+   * only.
    */
   private void readBatch(long syncedHeight, long booksHeight) {
     while (!table.isComplete() && batch.size() > MAX_HISTORY_BATCH) {

@@ -23,6 +23,7 @@ import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -48,6 +49,8 @@ class PayoutComparisonTest {
   private long syncedHeight = 2;
   private long actionableHeight = 1;
   private long booksHeight;
+  private boolean isAwaitingBackfill;
+  private Consumer<Runnable> updateExecutor = Runnable::run;
 
   @Test
   void waitsForTheBlocksThatTheLedgersBooksCover() {
@@ -67,6 +70,36 @@ class PayoutComparisonTest {
     assertThat(awaitAttestation()).isNull();
 
     actionableHeight = 2;
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(200, 0));
+  }
+
+  @Test
+  void takesTheSyncedHeightFromAnUpdateAfterThePayout() {
+    List<Runnable> updateCallbacks = new ArrayList<>();
+    updateExecutor = updateCallbacks::add;
+    syncedHeight = 1;
+    addPayout(200, PAYOUT_EPOCH);
+    assertThat(awaitAttestation()).isNull();
+
+    syncedHeight = 2;
+    updateCallbacks.removeFirst().run();
+    assertThat(awaitAttestation()).isNull();
+
+    actionableHeight = 2;
+    assertThat(awaitAttestation()).isEqualTo(createAttestation(200, 0));
+  }
+
+  @Test
+  void waitsForABackfillThatTheUpdateReports() {
+    updateExecutor = loop::execute;
+    syncedHeight = 1;
+    addPayout(200, PAYOUT_EPOCH);
+    isAwaitingBackfill = true;
+    assertThat(awaitAttestation()).isNull();
+
+    syncedHeight = 2;
+    actionableHeight = 2;
+    isAwaitingBackfill = false;
     assertThat(awaitAttestation()).isEqualTo(createAttestation(200, 0));
   }
 
@@ -152,7 +185,22 @@ class PayoutComparisonTest {
     public ArchiveStatus getStatus() {
       BlockId stored = new BlockId(syncedHeight, Hash.ZERO);
       return new ArchiveStatus(
-          0, stored, actionableHeight, booksHeight, 0, false, false, false, false, false, true);
+          0,
+          stored,
+          actionableHeight,
+          booksHeight,
+          0,
+          false,
+          false,
+          isAwaitingBackfill,
+          isAwaitingBackfill,
+          false,
+          true);
+    }
+
+    @Override
+    public void awaitUpdate(Runnable callback) {
+      updateExecutor.accept(callback);
     }
 
     @Override

@@ -83,6 +83,11 @@ public final class StoredArchive implements ZoneArchive {
         isLedgerFresh());
   }
 
+  @Override
+  public void awaitUpdate(Runnable callback) {
+    context.store().getAcceptor().awaitUpdate(zone, callback);
+  }
+
   private boolean isLedgerFresh() {
     return state.lease().isFresh(context.environment().loop().nanoTime());
   }

@@ -22,7 +22,14 @@ public interface ZoneArchive {
   /** Returns the newest actionable block, or null if there is none. */
   @Nullable ZoneHead getHead();
 
+  /** Returns the acceptor's state as of its last update, which may be arbitrarily old. */
   ArchiveStatus getStatus();
+
+  /**
+   * Runs {@code callback} once the status and the actionable blocks are those that the acceptor had
+   * at some time after this call. The caller bounds its open calls.
+   */
+  void awaitUpdate(Runnable callback);
 
   /**
    * Returns whether this watchtower again holds every block that it acknowledged before its start,

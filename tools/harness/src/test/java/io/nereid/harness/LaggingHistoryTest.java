@@ -1,0 +1,69 @@
+package io.nereid.harness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.http.HttpResponse;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Exits of a zone whose watchtowers have a released block in the acceptor, but not in history. */
+class LaggingHistoryTest extends ZoneFixture {
+  private final int auditor = cluster.listWatchtowers(1).getFirst().getNodeId().index();
+
+  @Test
+  void auditReportsNoOverpaymentForACreditThatHistoryLacks() {
+    Duration lag = Duration.ofSeconds(60);
+    pay(alice, bob, 600);
+    Claim exit = ledger.signExit(alice);
+    submitWithLag(bob, bob.sign(alice, 500), lag);
+    cluster.submitClaim(exit);
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_900);
+
+    for (int sample = 0; sample < 5; sample++) {
+      ledger.runForBlocks(4);
+      HttpResponse response = ledger.requestAudit(auditor, Map.of("after", "now"));
+      if (response.status() == 200) {
+        assertThat(getExits(response.decodeJson(AuditProof.class)).overpaidTotal())
+            .isEqualTo(Int128.ZERO);
+      }
+    }
+
+    simulation.runFor(lag);
+    AuditProof proof = ledger.fetchProof(auditor, Map.of("after", "now"));
+    ledger.verifyProof(proof);
+    assertThat(getExits(proof).comparedTotal()).isEqualTo(Int128.of(9_900));
+    assertThat(getExits(proof).overpaidTotal()).isEqualTo(Int128.ZERO);
+  }
+
+  @Test
+  void fallbackHoldsAnExitThatOmitsADebitThatHistoryLacks() {
+    Claim staleExit = ledger.signExit(alice);
+    submitWithLag(alice, alice.sign(bob, 600), Duration.ofSeconds(55));
+    replicas.forEach(Host::crash);
+    watchtowers.subList(1, 3).forEach(Host::crash);
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_400);
+  }
+
+  /** Delays one update of each history by {@code lag}, so that the payment's block follows it. */
+  private void submitWithLag(Account sender, Submission payment, Duration lag) {
+    watchtowers.forEach(host -> host.setExecutorDelay(lag));
+    ledger.runForBlocks(1);
+    assertThat(sender.submit(payment)).isInstanceOf(Outcome.Final.class);
+    ledger.runForBlocks(1);
+    watchtowers.forEach(host -> host.setExecutorDelay(Duration.ZERO));
+  }
+
+  private static ExitAttestation getExits(AuditProof proof) {
+    return proof.zones().getFirst().exits();
+  }
+}
