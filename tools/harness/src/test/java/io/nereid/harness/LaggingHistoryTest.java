@@ -11,10 +11,11 @@ import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Exits of a zone whose watchtowers have a released block in the acceptor, but not in history. */
+/** Watchtowers that have a released block in the acceptor, but not in history. */
 class LaggingHistoryTest extends ZoneFixture {
   private final int auditor = cluster.listWatchtowers(1).getFirst().getNodeId().index();
 
@@ -23,7 +24,7 @@ class LaggingHistoryTest extends ZoneFixture {
     Duration lag = Duration.ofSeconds(60);
     pay(alice, bob, 600);
     Claim exit = ledger.signExit(alice);
-    submitWithLag(bob, bob.sign(alice, 500), lag);
+    submitWithLag(watchtowers, bob, bob.sign(alice, 500), lag);
     cluster.submitClaim(exit);
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_900);
 
@@ -46,7 +47,7 @@ class LaggingHistoryTest extends ZoneFixture {
   @Test
   void fallbackHoldsAnExitThatOmitsADebitThatHistoryLacks() {
     Claim staleExit = ledger.signExit(alice);
-    submitWithLag(alice, alice.sign(bob, 600), Duration.ofSeconds(55));
+    submitWithLag(watchtowers, alice, alice.sign(bob, 600), Duration.ofSeconds(55));
     replicas.forEach(Host::crash);
     watchtowers.subList(1, 3).forEach(Host::crash);
     cluster.submitClaim(staleExit);
@@ -54,13 +55,27 @@ class LaggingHistoryTest extends ZoneFixture {
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_400);
   }
 
-  /** Delays one update of each history by {@code lag}, so that the payment's block follows it. */
-  private void submitWithLag(Account sender, Submission payment, Duration lag) {
-    watchtowers.forEach(host -> host.setExecutorDelay(lag));
+  @Test
+  void fallbackHoldsAnExitThatOmitsADebitThatTheOtherZonesHistoryLacks() {
+    ledger.runForBlocks(8);
+    pay(alice, carol, 100);
+    Claim staleExit = ledger.signExit(alice);
+    submitWithLag(
+        cluster.listWatchtowers(1), alice, alice.sign(carol, 600), Duration.ofSeconds(55));
+    replicas.forEach(Host::crash);
+    watchtowers.forEach(Host::crash);
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_300);
+  }
+
+  /** Delays one update of each of {@code hosts} by {@code lag}; the payment's block follows it. */
+  private void submitWithLag(List<Host> hosts, Account sender, Submission payment, Duration lag) {
+    hosts.forEach(host -> host.setExecutorDelay(lag));
     ledger.runForBlocks(1);
     assertThat(sender.submit(payment)).isInstanceOf(Outcome.Final.class);
     ledger.runForBlocks(1);
-    watchtowers.forEach(host -> host.setExecutorDelay(Duration.ZERO));
+    hosts.forEach(host -> host.setExecutorDelay(Duration.ZERO));
   }
 
   private static ExitAttestation getExits(AuditProof proof) {

@@ -57,10 +57,11 @@ final class CheckedExits {
       return;
     }
     isComparing = true;
+    // History's count of the link may be older than an exit beyond exitCount.
+    int limit = Math.min(ExitPage.MAX_EXITS, exitCount - firstIndex);
     context
         .ledger()
-        .fetchExits(
-            side.peer(), firstIndex, ExitPage.MAX_EXITS, page -> comparePage(firstIndex, page));
+        .fetchExits(side.peer(), firstIndex, limit, page -> comparePage(firstIndex, page));
   }
 
   private void comparePage(int firstIndex, ExitPage page) {

@@ -48,6 +48,7 @@ final class ReceiptDuty {
 
   private final SenderSequences senders;
   private final Map<Integer, CheckedExits> exitsByPeer = new HashMap<>();
+  private boolean isAwaitingUpdate;
 
   ReceiptDuty(DutyContext context, SenderSequences senders) {
     this.context = context;
@@ -69,29 +70,51 @@ final class ReceiptDuty {
 
   void checkDue() {
     LedgerHead head = context.getLedgerHead();
-    for (int peer = 0; head.hasZone(peer); peer++) {
-      ZoneDisputes disputes = head.getDisputes(peer);
-      // Every zone's debits must precede the first payout, so they start half a window earlier.
-      boolean isFallbackNear =
-          disputes.unattestedSince() > 0
-              && head.getHeight() - disputes.unattestedSince()
-                  >= Objects.requireNonNull(head.disputes()).summary().fallbackWindow() / 2;
-      if (peer == context.zone() || !(disputes.isInFallback() || isFallbackNear)) {
-        continue;
-      }
-      LinkSide incoming = new LinkSide(peer, true);
-      CheckedExits exits =
-          exitsByPeer.computeIfAbsent(peer, _ -> new CheckedExits(context, senders, incoming));
-      Scan prior = scans.get(incoming);
-      if (prior != null && hasFiledDebits(prior)) {
-        exits.recordScan(prior.exitCount, prior.transferCount);
-      }
-      exits.compareExits(disputes.exitCount());
-      Scan debits = startScanIfDue(incoming, disputes.exitCount(), exits::hasStaleExitFrom);
-      if (disputes.isInFallback() && hasFiledDebits(debits)) {
-        int exitCount = Math.max(debits.exitCount, exits.getCheckedCount());
-        startScanIfDue(new LinkSide(peer, false), exitCount, index -> index < exitCount);
-      }
+    List<Integer> peers =
+        IntStream.range(0, head.getZoneCount())
+            .filter(peer -> peer != context.zone() && isFallbackNear(head, peer))
+            .boxed()
+            .toList();
+    for (int peer : peers) {
+      exitsByPeer.computeIfAbsent(
+          peer, _ -> new CheckedExits(context, senders, new LinkSide(peer, true)));
+    }
+    if (peers.isEmpty() || isAwaitingUpdate) {
+      return;
+    }
+    // A link's count from before the exits of this head may omit one of their debits.
+    isAwaitingUpdate = true;
+    context
+        .archive()
+        .awaitUpdate(
+            () -> {
+              isAwaitingUpdate = false;
+              peers.forEach(peer -> checkPeer(peer, head.getDisputes(peer)));
+            });
+  }
+
+  /** Every zone's debits must precede the first payout, so they start half a window earlier. */
+  private static boolean isFallbackNear(LedgerHead head, int peer) {
+    ZoneDisputes disputes = head.getDisputes(peer);
+    return disputes.isInFallback()
+        || (disputes.unattestedSince() > 0
+            && head.getHeight() - disputes.unattestedSince()
+                >= Objects.requireNonNull(head.disputes()).summary().fallbackWindow() / 2);
+  }
+
+  /** History must have a state of the acceptor from after {@code disputes} was read. */
+  private void checkPeer(int peer, ZoneDisputes disputes) {
+    LinkSide incoming = new LinkSide(peer, true);
+    CheckedExits exits = Objects.requireNonNull(exitsByPeer.get(peer));
+    Scan prior = scans.get(incoming);
+    if (prior != null && hasFiledDebits(prior)) {
+      exits.recordScan(prior.exitCount, prior.transferCount);
+    }
+    exits.compareExits(disputes.exitCount());
+    Scan debits = startScanIfDue(incoming, disputes.exitCount(), exits::hasStaleExitFrom);
+    if (disputes.isInFallback() && hasFiledDebits(debits)) {
+      int exitCount = Math.max(debits.exitCount, exits.getCheckedCount());
+      startScanIfDue(new LinkSide(peer, false), exitCount, index -> index < exitCount);
     }
   }
 
