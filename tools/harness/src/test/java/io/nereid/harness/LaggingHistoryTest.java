@@ -6,6 +6,8 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.ExitAttestation;
+import io.nereid.protocol.audit.HeadAttestation;
+import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpResponse;
@@ -67,6 +69,26 @@ class LaggingHistoryTest extends ZoneFixture {
     cluster.submitClaim(staleExit);
 
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_300);
+  }
+
+  @Test
+  void auditAttestsNoHeadOfALiveZoneUntilItIsDown() {
+    Duration lag = Duration.ofSeconds(30);
+    long firstEpoch = ledger.readHead().getHeight();
+    submitWithLag(watchtowers, alice, alice.sign(bob, 600), lag);
+    ledger.runForBlocks(12);
+    for (long epoch = firstEpoch; epoch < firstEpoch + 8; epoch++) {
+      assertThat(fetchZoneStatement(epoch).heads()).as("heads of epoch %d", epoch).isNull();
+    }
+
+    replicas.forEach(Host::crash);
+    simulation.runFor(lag);
+    assertThat(fetchZoneStatement(ledger.readHead().getHeight() - 2).heads())
+        .hasSize(HeadAttestation.QUORUM);
+  }
+
+  private ZoneStatement fetchZoneStatement(long epoch) {
+    return ledger.fetchProof(auditor, Map.of("epoch", Long.toString(epoch))).zones().getFirst();
   }
 
   /** Delays one update of each of {@code hosts} by {@code lag}; the payment's block follows it. */

@@ -85,14 +85,18 @@ final class ReportExchange {
         source.readReport(
             zone,
             request.epoch(),
-            report -> {
-              openReadCount--;
-              sender.accept(
-                  new AttestedResponse(
-                      new Response(request.requestId(), zone, report),
-                      source.attestHead(
-                          zone, request.epoch(), getLatestEpoch.getAsLong(), report)));
-            });
+            report ->
+                source.attestHead(
+                    zone,
+                    request.epoch(),
+                    getLatestEpoch.getAsLong(),
+                    report,
+                    head -> {
+                      openReadCount--;
+                      sender.accept(
+                          new AttestedResponse(
+                              new Response(request.requestId(), zone, report), head));
+                    }));
       }
     }
   }

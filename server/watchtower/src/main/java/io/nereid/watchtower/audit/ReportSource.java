@@ -11,7 +11,9 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.history.endpoint.PublicReader;
+import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReportSource {
   /** A zone that is less far behind may be about to close the epoch with a failing checkpoint. */
   private static final int MIN_MISSED_EPOCHS = 2;
+
+  /** With the timeout of the report's read, shorter than a round of {@link CutCollector}. */
+  private static final Duration UPDATE_TIMEOUT = Duration.ofMillis(150);
 
   private final Map<Integer, PublicReader> readers = new HashMap<>();
   private final Map<Integer, RecentCheckpoints> recentCheckpoints = new HashMap<>();
@@ -63,19 +68,37 @@ public final class ReportSource {
   }
 
   /**
-   * Attests the position of {@code report} if the zone is down, and else returns null. The epochs
-   * up to {@code latestEpoch} count as missed too, so that the first epoch of an outage has a
-   * proof.
+   * Passes on an attestation of the position of {@code report} if the zone is down, and else null.
+   * The epochs up to {@code latestEpoch} count as missed too, so that the first epoch of an outage
+   * has a proof.
    */
-  @Nullable HeadAttestation attestHead(int zone, long epoch, long latestEpoch, ZoneReport report) {
+  void attestHead(
+      int zone,
+      long epoch,
+      long latestEpoch,
+      ZoneReport report,
+      Consumer<@Nullable HeadAttestation> callback) {
     ZonePosition position = report.position();
-    return (position instanceof ZonePosition.LatestBlock
-                || position instanceof ZonePosition.NoBlock)
-            && Math.max(epoch, latestEpoch) - report.closedEpoch() >= MIN_MISSED_EPOCHS
-            && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent()
-        ? HeadAttestation.sign(
-            key, new HeadAttestation.Message(networkId, zone, epoch, position.getHeight()))
-        : null;
+    if (!(position instanceof ZonePosition.LatestBlock || position instanceof ZonePosition.NoBlock)
+        || Math.max(epoch, latestEpoch) - report.closedEpoch() < MIN_MISSED_EPOCHS) {
+      callback.accept(null);
+      return;
+    }
+    // A live zone seems to miss epochs while history lags behind the acceptor.
+    PublicReader reader = Objects.requireNonNull(readers.get(zone));
+    HeadAttestation.Message message =
+        new HeadAttestation.Message(networkId, zone, epoch, position.getHeight());
+    reader.awaitUpdate(
+        UPDATE_TIMEOUT,
+        isUpdated -> {
+          ArchiveStatus status = reader.getArchive().getStatus();
+          boolean isAttestable =
+              isUpdated
+                  && !status.awaitingBackfill()
+                  && status.actionableHeight() == message.height()
+                  && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent();
+          callback.accept(isAttestable ? HeadAttestation.sign(key, message) : null);
+        });
   }
 
   void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {

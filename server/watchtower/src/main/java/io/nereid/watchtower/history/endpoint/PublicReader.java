@@ -26,6 +26,7 @@ public final class PublicReader {
   private final StoredArchive archive;
   private final ReadBarrier barrier;
   private final SealedRevocations revocations;
+  private final UpdateWaiters updates;
 
   public PublicReader(
       StoreContext context,
@@ -36,6 +37,7 @@ public final class PublicReader {
     this.context = context;
     this.archive = archive;
     this.barrier = barrier;
+    this.updates = new UpdateWaiters(context.environment().loop(), archive);
   }
 
   public ZoneArchive getArchive() {
@@ -49,6 +51,14 @@ public final class PublicReader {
   /** See {@link ReadBarrier#awaitCurrent}. */
   public void awaitCurrent(Consumer<Boolean> callback) {
     barrier.awaitCurrent(callback);
+  }
+
+  /**
+   * Like {@link ZoneArchive#awaitUpdate}, for any number of callers. Passes false to {@code
+   * callback} after {@code timeout}, or if too many wait.
+   */
+  public void awaitUpdate(Duration timeout, Consumer<Boolean> callback) {
+    updates.awaitUpdate(timeout, callback);
   }
 
   /** Like {@link ZoneArchive#read}. */
