@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
@@ -10,6 +11,7 @@ import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.simulator.Host;
 import java.time.Duration;
@@ -87,8 +89,26 @@ class LaggingHistoryTest extends ZoneFixture {
         .hasSize(HeadAttestation.QUORUM);
   }
 
+  @Test
+  void blockHashRouteDeniesNoBlockThatHistoryLacks() {
+    Duration lag = Duration.ofSeconds(10);
+    submitWithLag(watchtowers, alice, alice.sign(bob, 600), lag);
+    BlockId block = BlockId.of(sentBlocks.lastEntry().getValue().header());
+    ledger.runForBlocks(1);
+    assertThat(requestBlockHash(block.height()).status()).isEqualTo(503);
+
+    simulation.runFor(lag);
+    assertThat(requestBlockHash(block.height()).decodeJson(BlockId.class)).isEqualTo(block);
+    assertThat(requestBlockHash(block.height() + 1_000_000).status()).isEqualTo(404);
+  }
+
   private ZoneStatement fetchZoneStatement(long epoch) {
     return ledger.fetchProof(auditor, Map.of("epoch", Long.toString(epoch))).zones().getFirst();
+  }
+
+  private HttpResponse requestBlockHash(long height) {
+    return cluster.fetch(
+        watchtowers.getFirst().getNodeId(), HttpRequest.ofGet("/v1/zones/0/hashes/" + height));
   }
 
   /** Delays one update of each of {@code hosts} by {@code lag}; the payment's block follows it. */
