@@ -13,6 +13,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.List;
@@ -71,6 +72,34 @@ class LaggingHistoryTest extends ZoneFixture {
     cluster.submitClaim(staleExit);
 
     assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_300);
+  }
+
+  @Test
+  void fallbackHoldsAnExitThatOmitsADebitThatTheAcceptorCopiedAfterTheSeal() {
+    Host lastWatchtower = watchtowers.getFirst();
+    List<Host> peers = watchtowers.subList(1, 3);
+    Claim firstExit = ledger.signExit(new Account(cluster, 0, 1));
+    Claim staleExit = ledger.signExit(alice);
+    ledger.runForBlocks(10);
+    lastWatchtower.crash();
+    pay(alice, bob, 600);
+    ledger.runForBlocks(2);
+    replicas.forEach(Host::crash);
+    peers.forEach(Host::crash);
+    lastWatchtower.start();
+    cluster.submitClaim(firstExit);
+    ledger.waitUntil("the fallback", () -> ledger.readHead().getDisputes(0).isInFallback());
+
+    lastWatchtower.setExecutorDelay(Duration.ofSeconds(18));
+    ledger.runForBlocks(2);
+    lastWatchtower.setExecutorDelay(Duration.ZERO);
+    network.partition(peers, List.of(simulation.getHost(NodeId.LEDGER)));
+    peers.getFirst().start();
+    ledger.runForBlocks(8);
+    peers.getFirst().crash();
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_400);
   }
 
   @Test

@@ -79,10 +79,11 @@ final class ExitDuty {
         : exits.keySet().stream().skip(skippedCount).toList();
   }
 
-  /** Returns the indices of the sealed zone's exits that may still need a challenge. */
-  BitSet findUnchecked() {
-    // Until the acceptor's update with the seal arrives, history may lack a debit of any exit.
-    boolean isHistoryBehind = !context.archive().getStatus().sealed();
+  /**
+   * Returns the indices of the sealed zone's exits that may still need a challenge: all of them if
+   * {@code isHistoryBehind}, since history may then lack a debit of any exit.
+   */
+  BitSet findUnchecked(boolean isHistoryBehind) {
     BitSet indices = new BitSet();
     int index = 0;
     for (Address channel : exits.keySet()) {

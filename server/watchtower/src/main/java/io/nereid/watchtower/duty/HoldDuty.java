@@ -24,6 +24,7 @@ final class HoldDuty {
   private final long samplePeriod;
   private final Map<Integer, BitSet> priorSamples = new HashMap<>();
   private long nextSampleHeight;
+  private boolean isAwaitingUpdate;
 
   HoldDuty(DutyContext context, ExitDuty exits, ReceiptDuty receipts) {
     this.context = context;
@@ -45,9 +46,19 @@ final class HoldDuty {
       ZoneDisputes disputes = head.getDisputes(zone);
       if (head.isSealed(zone) && disputes.approvedExitCount() < disputes.exitCount()) {
         requestHolds(
-            zone, zone == context.zone() ? exits.findUnchecked() : receipts.findUnchecked(zone));
+            zone, zone == context.zone() ? sampleOwnExits() : receipts.findUnchecked(zone));
       }
     }
+  }
+
+  /** The acceptor copies blocks after the seal too, so each sample requests an update. */
+  private BitSet sampleOwnExits() {
+    boolean isHistoryBehind = isAwaitingUpdate || !context.archive().getStatus().sealed();
+    if (!isAwaitingUpdate) {
+      isAwaitingUpdate = true;
+      context.archive().awaitUpdate(() -> isAwaitingUpdate = false);
+    }
+    return exits.findUnchecked(isHistoryBehind);
   }
 
   private void requestHolds(int zone, BitSet unchecked) {
