@@ -332,6 +332,7 @@ paths:
       tags: [watchtower]
       description: >-
         Read the hash of a stored block, released or not. A rebuild uses it to detect a fork.
+        While the watchtower's history lags, a later height gets 503 instead of 404.
       parameters:
         - { name: zone, in: path, required: true, schema: { type: integer, minimum: 0 } }
         - { name: height, in: path, required: true, schema: { type: integer, minimum: 1 } }
