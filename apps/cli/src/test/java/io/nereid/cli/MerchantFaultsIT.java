@@ -491,6 +491,37 @@ class MerchantFaultsIT {
     assertThat(readSpendingAfterCrashAndRestore(List.of(600L, 9L))).isEqualTo(609);
   }
 
+  @Test
+  void dailyLimitCountsARefundThatWasPaidJustBeforeARestoreUnderARunningServer()
+      throws IOException {
+    createShop(false);
+    shop.pay(alice, 2_000, "order");
+    String key = shop.createKey("limited", 1_000L, ApiKey.Scope.REFUND);
+    shop.startServer(shop.wallet, shop.database);
+    Map<String, Long> firstBody = Map.of("payment_sequence", 1L, "amount", 1L);
+    waitUntil(
+        () -> joinFields(shop.call(key, "POST", "/v1/refunds", "first", firstBody), "/status"),
+        "final"::equals);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    Map<String, Long> body = Map.of("payment_sequence", 1L, "amount", 900L);
+    waitUntil(
+        () -> joinFields(shop.call(key, "POST", "/v1/refunds", "second", body), "/status"),
+        "final"::equals);
+
+    // Stands for a restore within 500 ms of the refund, before the next sample of the spending.
+    Path spendingFile = shop.wallet.path().resolve("merchant-spending.json");
+    Files.deleteIfExists(spendingFile);
+    backup.restore();
+    Files.deleteIfExists(spendingFile);
+
+    // The server merges its saved spending before it acquires the lease again.
+    waitUntil(
+        () -> shop.database.call(sql -> sql.queryLong("SELECT epoch FROM leader")),
+        epoch -> epoch > 1);
+    assertError(
+        shop.call(key, "POST", "/v1/refunds", "third", body), "daily_limit_exceeded", "amount 900");
+  }
+
   /** The key's limit is 1,000, and the wallet is lost too. */
   private long readSpendingAfterCrashAndRestore(List<Long> refundAmounts) throws IOException {
     createShop(false);

@@ -75,6 +75,26 @@ class CancellationTest {
     assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofSeconds(1));
   }
 
+  @Test
+  void lookupDecidesATransferWithin30SecondsOfItsSignatureAfterACancellation() {
+    alice.pay(shop, 1, "first");
+    TestWallet restored = restoreWallet();
+    assertThat(pay(restored, 700, "car").status()).isEqualTo(Status.ABANDONED);
+    sendDelayedTransfer(restored, 70, "rent", Duration.ofSeconds(60));
+
+    simulation.runFor(Duration.ofSeconds(31));
+    assertThat(restored.getPayment(shop, "rent").status()).isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
+  void lookupDecidesATransferWithin30SecondsOfItsSignature() {
+    alice.pay(shop, 1, "first");
+    sendDelayedTransfer(alice, 70, "rent", Duration.ofSeconds(60));
+
+    simulation.runFor(Duration.ofSeconds(31));
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.NOT_FOUND);
+  }
+
   private TestWallet restoreWallet() {
     TestWallet restored = alice.restoreFromKey();
     restored.join(restored.getCore().restoreFromNetwork(TIMEOUT));
@@ -83,12 +103,15 @@ class CancellationTest {
 
   /** Ends a call as unknown. Its transfer reaches the zone 10 s after it was sent. */
   private Hash sendDelayedTransfer(TestWallet payer, long amount, String reference) {
+    return sendDelayedTransfer(payer, amount, reference, Duration.ofSeconds(10));
+  }
+
+  private Hash sendDelayedTransfer(
+      TestWallet payer, long amount, String reference, Duration delay) {
     Payment payment = new Payment(shop.getAddress(), amount, reference);
     var result = payer.getCore().pay(payment, TIMEOUT);
     simulation.runUntil(() -> !payer.getCore().listUnresolvedPayments().isEmpty(), TIMEOUT);
-    setDelay(
-        payer,
-        NetworkConditions.RELIABLE.withDelay(Duration.ofSeconds(10), Duration.ofSeconds(10)));
+    setDelay(payer, NetworkConditions.RELIABLE.withDelay(delay, delay));
     simulation.runFor(Duration.ofMillis(100));
     payer.getCore().abortPayment(payment.toKey());
     assertThat(payer.join(result).status()).isEqualTo(Status.UNKNOWN);
