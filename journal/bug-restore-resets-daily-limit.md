@@ -28,3 +28,8 @@ Markers for each payment would add several permanent revocations to each refund.
 Each state already has 32 random bytes, its salt, which only the channel's readers see. A limited key's payment now carries that key's spending there, encrypted, so the record is atomic with the payment and costs no write.
 A server's start reads the chain backwards to the first payment whose outcome its database has, or to the start of the day. Usually that is one page of 16. It pays nothing before that read, which would end a later search too early.
 `MerchantFaultsIT.dailyLimitCountsASmallRefundThatWasPaidJustBeforeACrash` passes. A transfer that reaches the zone after that read, at most 10 s after the crash, is not counted until the next start.
+
+**A restore under a running server.** A server read the zone's records only at its start, so such a restore lost the requests since the wallet's last sample: a test paid 1,801 on a limit of 1,000.
+Every restore ends the lease, so `KeySpending` now reads them once in each epoch, and the leader pays only after that. A limited key's request waits up to 2 s for that read, and then gets 503, also after an ordinary change of leader.
+The test is `MerchantFaultsIT.dailyLimitCountsARefundThatWasPaidJustBeforeARestoreUnderARunningServer`. A request between the restore and the next epoch is still checked against the lower count.
+`RestoreGuard` cancels it, unless the backup is newer than the wallet's last sample, which is at most half a second old. That case was found by reading, and has no test.

@@ -29,7 +29,7 @@ public record LimitCharges(
     if (key.dailyLimit() != null && !spending.isChecked()) {
       throw new RequestException(
           RequestException.Code.UNAVAILABLE,
-          "the API key '%s' has a daily limit, and the zone has not confirmed its spending since this server started; repeat the request"
+          "the API key '%s' has a daily limit, and the zone has not confirmed its spending since this server started or the leader changed; repeat the request"
               .formatted(key.name()));
     }
     boolean hasLostRequests =

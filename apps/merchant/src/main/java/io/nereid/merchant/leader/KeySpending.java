@@ -9,6 +9,7 @@ import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.ApiKeys.LimitedKey;
 import io.nereid.merchant.store.ApiKeys.Spending;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.evidence.DebitEvidence;
@@ -21,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,8 @@ public final class KeySpending {
 
   private static final Duration MAX_DELAY = Duration.ofMinutes(1);
   private static final Duration ZONE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration IMPORT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long NO_EPOCH = -1;
 
   /** The database usually knows one of the first few states. */
   private static final int FIRST_PAGE_SIZE = 16;
@@ -50,7 +54,9 @@ public final class KeySpending {
   private final ZoneMonitor zone;
   private final ChannelViewer viewer;
   private final Map<String, Export> exportsByHash = new HashMap<>();
-  private volatile boolean hasImported;
+
+  /** The lease's epoch at the last import. A restore ends the lease, so each epoch needs one. */
+  private volatile long importedEpoch = NO_EPOCH;
 
   KeySpending(Database database, ZoneMarkers markers, ZoneMonitor zone, ChannelViewer viewer) {
     this.viewer = viewer;
@@ -61,10 +67,23 @@ public final class KeySpending {
 
   /**
    * Returns false while the day is unknown, or a restore may have lowered its spending. A sealed
-   * zone pays nothing.
+   * zone pays nothing. In a new epoch it waits up to {@link #ZONE_TIMEOUT} for the import.
    */
   public boolean isChecked() {
-    return (hasImported && zone.hasNetworkTime()) || zone.isSealed();
+    return zone.isSealed()
+        || (importedEpoch != NO_EPOCH && zone.hasNetworkTime() && waitForImport());
+  }
+
+  private boolean waitForImport() {
+    long startNanos = System.nanoTime();
+    while (Lease.readState(database).epoch() != importedEpoch) {
+      if (System.nanoTime() - startNanos >= ZONE_TIMEOUT.toNanos()
+          || Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      LockSupport.parkNanos(IMPORT_POLL_INTERVAL.toNanos());
+    }
+    return true;
   }
 
   /** Returns true if the requests that the database holds now may be paid. */
@@ -82,9 +101,10 @@ public final class KeySpending {
     }
   }
 
-  /** Raises each key's spending to today's in the zone, until that has succeeded once. */
+  /** Raises each key's spending to today's in the zone, once in each epoch of the lease. */
   synchronized void importSpending() {
-    List<LimitedKey> keys = hasImported ? List.of() : listKeys();
+    long epoch = Lease.readState(database).epoch();
+    List<LimitedKey> keys = epoch == importedEpoch ? List.of() : listKeys();
     if (!keys.isEmpty()) {
       zone.waitForFirstReads();
       if (!zone.hasNetworkTime()) {
@@ -103,7 +123,7 @@ public final class KeySpending {
       database.call(sql -> new ApiKeys(sql).mergeSpending(saved));
       marked.forEach(this::rememberExport);
     }
-    hasImported = true;
+    importedEpoch = epoch;
   }
 
   /** With {@code includesSmallChanges}, it defers none. */
