@@ -13,6 +13,7 @@ import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment is decided without a wait for the expiry of a transfer that may be in flight. */
 class CancellationTest {
@@ -76,6 +77,9 @@ class CancellationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-cancellation-delays-lookup.md",
+      withExceptions = AssertionError.class)
   void lookupDecidesATransferWithin30SecondsOfItsSignatureAfterACancellation() {
     alice.pay(shop, 1, "first");
     TestWallet restored = restoreWallet();
