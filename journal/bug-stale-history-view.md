@@ -1,4 +1,4 @@
-# Conclusions from history's stale view of the acceptor (fixed)
+# Conclusions from history's stale view of the acceptor (mostly fixed)
 
 **Found by** a model-run review of the [split into acceptor and history](acceptor.md). Each case below was reproduced on the simulator. Release 38d83f2c has one loop and none of them.
 

@@ -50,5 +50,55 @@ These have 9 watchtowers, 17 generators of 6 cores with 32 shards of `nereid ben
 | The same, with CUBIC instead of BBR | 15,000 | All | 42; 158 | 1,289; 606; 464; 2,395 | No conclusion about the algorithm: no gateway lost over 0.7 cores in this run |
 | 049f24a3; 38 to 45 µs, and the reference had a p50 of 52 and a p99 of 125 ms | 30,000 | 95.9% | 2,910; miss | 1,100; 517; 283; 2,304 | **The cure for the slow gateway made a collapse.** Wallets now asked a second gateway after 150 ms, and lagging gateways reset new connections. With all of them saturated, they reset 19,000 a second, and each machine carried 55,000 packets a second |
 | The same | 18,000 | 96.4% | 132; miss | 1,088; 670; 342; 2,613 | The hedge fired on a sixth of the visits, since it timed the first answer, which includes the zone. One generator fell 19 s behind for good, and its payments expired |
+| 70559f56, with 32 generators; 50 µs, and the reference had a p99 of 140 ms | 30,000 | All | 207; 2,860 | 812; 422; 225; 1,941 | The hedge now times only the handshake, and resets have a budget. Two servers of one triple lost 2 cores each, so the third led most of its groups, and every commit still needed a slow follower. One replica handed over twice in 30 s |
 
 A visit needs 12 packets at its gateway. A capture showed 2.7 more for delayed acknowledgements of answers that took over 40 ms, 2 for the merchant's credit and about 3 to and from the other nodes.
+
+## Commit b3603db9
+
+Nine zone servers, 9 watchtowers and 16 gateway machines (two processes each) had 4 cores, the ledger 2, and 32 generators 6. Three runs of 180 s followed each other on one network, each after 60 s of warm-up.
+A signature check took 50 to 63 µs, against 30 on the fastest hosts above. The reference ran on the same machines just afterwards: a p50 of 28 to 30 ms, and a p99 of 51, 55, 79, 71 and 49 ms, whose median is **55 ms**.
+Every receipt and balance was right in each run.
+
+| Run | Final, of 5.4 million | p50; p99; p99.9, ms | Hot merchant's p50; p99 | CPU of gateways; zones; watchtowers, µs | Generator, µs |
+| --- | --- | --- | --- | --- | --- |
+| **The limit** | | 18 | | 245 in all | |
+| 1, on a new network | 99.6% | 1,262; miss; miss | 3,097; 16,769 | 733 for 27 of 32 processes; 437; 266 | 2,493 |
+| 2 | All | 142; 543; 874 | 154; 536 | 815; 445; 308 | 2,057 |
+| 3 | All | 181; 711; 1,014 | 246; 818 | 812; 431; 312 | 2,038 |
+
+The better run took 8 times the limit at the median, and its p99 was 10 times the reference's. The rest of this section describes it.
+
+| Stage of the payer's wait, ms | Limit | p50 | p99 | Mean | Mean of the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| The generator's lateness | 0 | 0.2 | 15 | 1.1 | 3 |
+| A connection that was not ready | 0 | 0 | 71 | 2.4 | 107 |
+| Between wallet and gateway | 2.3 | 14.5 | 151 | 24.7 | 107 |
+| The gateway, and its round trip to the leader | 2.3 | 23.2 | 198 | 35.9 | 166 |
+| Waiting for a round | 0 | 6.1 | 36 | 7.1 | 25 |
+| Verify | 0 | 2.2 | 38 | 5.0 | 26 |
+| Commit | 2.8 | 8.9 | 56 | 11.9 | 39 |
+| Release | 2.8 | 13.2 | 61 | 16.4 | 43 |
+| The recipient's zone, and the link | 7.9 | 42.0 | 220 | 47.6 | 135 |
+| Signing and the receipt's verification | 0.1 | 0.4 | 12 | 1.1 | 2 |
+
+| The median machine, cores | Product | Tunnel and kernel | Other tenants (worst machine) | Idle | Threads waiting for a core | Disk busy | Packets a second | Round trip, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Zone server | 1.49; its leader's loop 0.71 | 0.89 | 0.30 (0.46) | 1.25 | 0.73 | 16% | 12,300 | 2.4 |
+| Watchtower | 0.85; its acceptor 0.25 | 0.65 | 0.45 (1.79) | 1.93 | 0.32 | 22% | 2,000 | 2.0 |
+| Gateway | 1.56 | 1.30 | 0.34 (0.88) | 0.80 | **2.05** | | **40,700** | **5.8**; 20 at the worst |
+| Generator, 6 cores | 1.54 | 1.23 | 0.54 (2.70) | 2.69 | 0.53 | | 17,300 | 2.3 |
+
+The servers wrote about 14 KB a payment, counted as the median machine's rate times nine: 5.6 on zone servers and 8.3 on watchtowers. Of 3,419 safepoints on those 18 machines, 182 took over 2 ms, and the longest 140 ms.
+That includes the wait for every thread to reach the safepoint, which a descheduled core prolongs.
+
+**Why it is slow, and why the last were last**
+
+1. **The gateway machines are 80% busy**, and 93% on the slowest hosts. Their two stages and late connections are 63 of the mean 153 ms, and 380 of the slowest 1%'s 653 ms. The tunnel is among the threads that wait for a core, so even a bare TCP connect takes 6 to 20 ms there.
+   A visit costs 815 µs in the process and about 700 in the tunnel, for 22 packets.
+2. **That leaves no margin.** Run 1 ended its warm-up with a backlog, and took 130 s to clear it. Meanwhile each gateway machine carried 66,000 packets a second, which is beyond the tunnel's capacity, and each generator retransmitted 4,900 a second.
+   The gateways' pacing counts their own loops' time, so it does not see a saturated tunnel. Cold compilers may have started it; that was not separated.
+3. **A leader's loop is 71% busy**, and everything that a round waits for returns through it. Commit and release take 3 to 5 times their limits on machines with idle cores. The mean time in a server's zones ranged from 66 to 125 ms, and was longest where stolen time or load was high.
+4. Watchtowers' CPU rose from 266 to 312 µs over the three runs as the history grew, mostly on history's blocking threads.
+
+**Next, in the order of that evidence:** fewer packets and less CPU for each visit; admission that sees the machine's and not only the loop's saturation; moving the gateways' calls and the receipts off the leader's loop; references in place of repeated headers and proofs in the block log.
