@@ -82,21 +82,15 @@ final class ReportExchange {
     for (int zone : request.zones()) {
       if (source.hasZone(zone) && openReadCount < MAX_OPEN_READS) {
         openReadCount++;
-        source.readReport(
+        source.readAttestedReport(
             zone,
             request.epoch(),
-            report ->
-                source.attestHead(
-                    zone,
-                    request.epoch(),
-                    getLatestEpoch.getAsLong(),
-                    report,
-                    head -> {
-                      openReadCount--;
-                      sender.accept(
-                          new AttestedResponse(
-                              new Response(request.requestId(), zone, report), head));
-                    }));
+            getLatestEpoch,
+            (report, head) -> {
+              openReadCount--;
+              sender.accept(
+                  new AttestedResponse(new Response(request.requestId(), zone, report), head));
+            });
       }
     }
   }

@@ -11,16 +11,17 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.history.endpoint.PublicReader;
-import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This watchtower's own knowledge of the zones that are assigned to it. */
@@ -68,37 +69,59 @@ public final class ReportSource {
   }
 
   /**
-   * Passes on an attestation of the position of {@code report} if the zone is down, and else null.
-   * The epochs up to {@code latestEpoch} count as missed too, so that the first epoch of an outage
-   * has a proof.
+   * Passes on a report, with an attestation of its position if the zone is down. The epochs up to
+   * {@code latestEpoch} count as missed too, so that the first epoch of an outage has a proof.
    */
-  void attestHead(
+  void readAttestedReport(
       int zone,
       long epoch,
-      long latestEpoch,
-      ZoneReport report,
-      Consumer<@Nullable HeadAttestation> callback) {
-    ZonePosition position = report.position();
-    if (!(position instanceof ZonePosition.LatestBlock || position instanceof ZonePosition.NoBlock)
-        || Math.max(epoch, latestEpoch) - report.closedEpoch() < MIN_MISSED_EPOCHS) {
-      callback.accept(null);
-      return;
-    }
-    // A live zone seems to miss epochs while history lags behind the acceptor.
-    PublicReader reader = Objects.requireNonNull(readers.get(zone));
-    HeadAttestation.Message message =
-        new HeadAttestation.Message(networkId, zone, epoch, position.getHeight());
-    reader.awaitUpdate(
-        UPDATE_TIMEOUT,
-        isUpdated -> {
-          ArchiveStatus status = reader.getArchive().getStatus();
-          boolean isAttestable =
-              isUpdated
-                  && !status.awaitingBackfill()
-                  && status.actionableHeight() == message.height()
-                  && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent();
-          callback.accept(isAttestable ? HeadAttestation.sign(key, message) : null);
+      LongSupplier latestEpoch,
+      BiConsumer<ZoneReport, @Nullable HeadAttestation> callback) {
+    readReport(
+        zone,
+        epoch,
+        firstReport -> {
+          if (!isDown(zone, Math.max(epoch, latestEpoch.getAsLong()), firstReport)) {
+            callback.accept(firstReport, null);
+            return;
+          }
+          // A live zone seems to miss epochs while history lags behind the acceptor. A zone that
+          // resumes moves meanwhile, so only a report that follows the update is attested.
+          Objects.requireNonNull(readers.get(zone))
+              .awaitUpdate(
+                  UPDATE_TIMEOUT,
+                  isUpdated -> {
+                    if (isUpdated) {
+                      readReport(
+                          zone,
+                          epoch,
+                          report ->
+                              callback.accept(
+                                  report,
+                                  attestHead(zone, epoch, latestEpoch.getAsLong(), report)));
+                    } else {
+                      callback.accept(firstReport, null);
+                    }
+                  });
         });
+  }
+
+  private @Nullable HeadAttestation attestHead(
+      int zone, long epoch, long latestEpoch, ZoneReport report) {
+    return isDown(zone, Math.max(epoch, latestEpoch), report)
+        ? HeadAttestation.sign(
+            key,
+            new HeadAttestation.Message(
+                networkId, zone, epoch, Objects.requireNonNull(report.position()).getHeight()))
+        : null;
+  }
+
+  private boolean isDown(int zone, long latestEpoch, ZoneReport report) {
+    ZonePosition position = report.position();
+    return (position instanceof ZonePosition.LatestBlock
+            || position instanceof ZonePosition.NoBlock)
+        && latestEpoch - report.closedEpoch() >= MIN_MISSED_EPOCHS
+        && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent();
   }
 
   void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {
