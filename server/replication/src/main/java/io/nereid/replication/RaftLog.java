@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The {@link ReplicatedLog} of a zone's three replicas. It routes messages and ticks to its parts.
+ * The {@link ReplicatedLog} of three replicas. It routes messages and ticks to its parts.
  *
  * <p>No message that promises durability leaves before the sync, and the event loop never waits for
  * one. The leader syncs an entry while its followers do.
@@ -65,22 +65,19 @@ public final class RaftLog implements ReplicatedLog {
   private boolean stopped;
 
   /**
-   * Joins the log {@code logId} among the replicas of {@code zone}, with its data in {@code
-   * env.disk()}. Blocks to verify that data. {@code machine} first gets a state in a later task.
+   * Joins the log {@code logId} among this node's {@link NodeId#listQuorum}, with its data in
+   * {@code env.disk()}. Blocks to verify that data. {@code machine} first gets a state in a later
+   * task.
    *
    * @throws ForeignDataException if a file belongs to another network
    */
   public static ReplicatedLog start(
       Environment env,
-      int zone,
       LogId logId,
       StateMachine machine,
       SnapshotPolicy policy,
       ServerLatency server) {
-    NodeId localNode = env.network().getLocalNode();
-    if (!localNode.isReplicaOf(zone)) {
-      throw new IllegalArgumentException(localNode + " is not a replica of zone " + zone);
-    }
+
     return new RaftLog(env, logId, machine, policy, server);
   }
 
@@ -95,8 +92,7 @@ public final class RaftLog implements ReplicatedLog {
     clock = new GroupClock(loop);
     serviceTimes = new ServiceTimes(loop, env.network().getLocalNode(), server);
     localNode = env.network().getLocalNode();
-    peers =
-        NodeId.listReplicas(localNode.zone()).stream().filter(n -> !n.equals(localNode)).toList();
+    peers = localNode.listQuorum().stream().filter(n -> !n.equals(localNode)).toList();
     LongConsumer syncTimer =
         env.metrics()
             .registerTimer("nereid_raft_sync_seconds", "Time from a log append to its sync.");
@@ -437,7 +433,9 @@ public final class RaftLog implements ReplicatedLog {
       case Message.SnapshotOffer offer -> {
         var heartbeat =
             new Message.Append(offer.term(), offer.last(), offer.last().index(), List.of());
-        if (!appendEntries(raft, peer, heartbeat) && offer.term() == store.getTerm()) {
+        if (!appendEntries(raft, peer, heartbeat)
+            && offer.term() == store.getTerm()
+            && machine.prepareRestore(peer, offer.last().index())) {
           download.start(peer, offer);
         }
       }

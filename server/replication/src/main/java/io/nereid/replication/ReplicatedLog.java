@@ -29,6 +29,14 @@ public interface ReplicatedLog {
     /** Captures the state after the last applied command. Must not block the event loop. */
     Snapshot takeSnapshot();
 
+    /**
+     * Returns whether the snapshot at {@code index}, which {@code leader} offers repeatedly, can be
+     * restored. A machine whose snapshots refer to its own files first copies those.
+     */
+    default boolean prepareRestore(NodeId leader, long index) {
+      return true;
+    }
+
     /** Replaces the state with the chunks of a {@link Snapshot}, in order. */
     void restoreSnapshot(Iterator<byte[]> chunks);
 
@@ -50,6 +58,11 @@ public interface ReplicatedLog {
   interface Snapshot {
     /** Passes the state to {@code sink} in chunks of at most a few MiB. Called at most once. */
     void writeChunks(Consumer<byte[]> sink);
+
+    /** Runs {@code task} on the event loop, once the files that the chunks refer to are durable. */
+    default void runWhenDurable(Runnable task) {
+      task.run();
+    }
   }
 
   /**

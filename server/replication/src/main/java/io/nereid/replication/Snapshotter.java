@@ -66,7 +66,9 @@ final class Snapshotter {
     writing = true;
     SnapshotFile file =
         SnapshotFile.allocate(store.getPosition(appliedIndex), machine.computeDigest(), random);
-    store.writeChunks(file, machine.takeSnapshot(), written -> compactLog(written, isRepair));
+    ReplicatedLog.Snapshot snapshot = machine.takeSnapshot();
+    snapshot.runWhenDurable(
+        () -> store.writeChunks(file, snapshot, written -> compactLog(written, isRepair)));
   }
 
   private void compactLog(SnapshotFile file, boolean isRepair) {

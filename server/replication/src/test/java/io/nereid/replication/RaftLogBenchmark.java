@@ -161,12 +161,7 @@ public final class RaftLogBenchmark {
           loop.call(
               () ->
                   RaftLog.start(
-                      env,
-                      0,
-                      new LogId(Hash.ZERO, "benchmark"),
-                      this,
-                      policy,
-                      new ServerLatency()));
+                      env, new LogId(Hash.ZERO, "benchmark"), this, policy, new ServerLatency()));
     }
 
     @Override

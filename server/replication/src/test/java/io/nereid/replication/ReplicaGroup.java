@@ -138,7 +138,6 @@ final class ReplicaGroup {
       log =
           RaftLog.start(
               logEnv,
-              0,
               new LogId(networkId, "generation-" + generation),
               this,
               policy,

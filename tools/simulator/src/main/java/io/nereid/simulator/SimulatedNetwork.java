@@ -111,6 +111,13 @@ public final class SimulatedNetwork {
           sendMessage(process.getHost(), route, payload);
         }
       }
+
+      @Override
+      public List<NodeId> listLedgerNodes() {
+        return hostsByNodeId.containsKey(NodeId.LEDGER_COPIES.getLast())
+            ? NodeId.LEDGER_COPIES
+            : List.of(NodeId.LEDGER);
+      }
     };
   }
 

@@ -1,7 +1,10 @@
 package io.nereid.runtime.config;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the nodes of a network run. It holds no secret, and clients use it to find servers.
  *
+ * @param nodes includes the ledger's copies, which the JSON has in a field of their own
  * @param zoneWatchtowers for each zone, its three watchtowers
  * @param gateways where wallets connect: one public name, or each gateway's own. Without any, they
  *     call the other nodes directly.
@@ -80,6 +84,14 @@ public record Topology(
   /** The base URLs of the whole API, and of its streams, for every zone. */
   public record Endpoint(String url, String streamUrl) {}
 
+  /** The JSON form. Earlier releases refuse a {@code nodes} that names a copy of the ledger. */
+  record Document(
+      List<Node> nodes,
+      @Nullable List<Node> ledgerCopies,
+      List<List<NodeId>> zoneWatchtowers,
+      @Nullable List<Endpoint> gateways,
+      @Nullable List<List<Integer>> groups) {}
+
   public Topology {
     if (groups != null
         && (groups.stream().anyMatch(List::isEmpty)
@@ -101,6 +113,37 @@ public record Topology(
   public Topology(
       List<Node> nodes, List<List<NodeId>> zoneWatchtowers, @Nullable List<Endpoint> gateways) {
     this(nodes, zoneWatchtowers, gateways, null);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Topology fromDocument(Document document) {
+    List<Node> nodes = new ArrayList<>(document.nodes);
+    if (document.ledgerCopies != null) {
+      List<NodeId> names = document.ledgerCopies.stream().map(Node::name).toList();
+      if (!names.equals(NodeId.LEDGER_COPIES.subList(1, NodeId.LEDGER_COPIES.size()))) {
+        throw new MalformedException(
+            "ledger_copies names " + names + ", expected ledger-1 and ledger-2");
+      }
+      nodes.addAll(
+          nodes.stream().map(Node::name).toList().indexOf(NodeId.LEDGER) + 1,
+          document.ledgerCopies);
+    }
+    return new Topology(
+        List.copyOf(nodes), document.zoneWatchtowers, document.gateways, document.groups);
+  }
+
+  @JsonValue
+  Document toDocument() {
+    List<Node> copies =
+        nodes.stream()
+            .filter(node -> node.name.role() == NodeId.Role.LEDGER && node.name.index() > 0)
+            .toList();
+    return new Document(
+        nodes.stream().filter(node -> !copies.contains(node)).toList(),
+        copies.isEmpty() ? null : copies,
+        zoneWatchtowers,
+        gateways,
+        groups);
   }
 
   public static Topology fromSigned(SignedTopology signed) {
@@ -270,6 +313,10 @@ public record Topology(
         .filter(node -> node.name().equals(name))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("the topology has no node " + name));
+  }
+
+  public boolean hasLedgerCopies() {
+    return listNames(NodeId.Role.LEDGER).size() > 1;
   }
 
   public List<NodeId> getWatchtowers(int zone) {

@@ -8,13 +8,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The identity in a node's certificate. Its text is {@code ledger}, {@code watchtower-INDEX},
- * {@code gateway-INDEX} or {@code zone-ZONE-INDEX}. {@code zone} is 0 unless the role is {@code
- * ZONE}.
+ * The identity in a node's certificate. Its text is {@code ledger}, {@code ledger-1}, {@code
+ * ledger-2}, {@code watchtower-INDEX}, {@code gateway-INDEX} or {@code zone-ZONE-INDEX}. {@code
+ * zone} is 0 unless the role is {@code ZONE}.
  */
 public record NodeId(Role role, int zone, int index) {
   public static final NodeId LEDGER = new NodeId(Role.LEDGER, 0, 0);
   public static final int REPLICAS_PER_ZONE = 3;
+
+  /** The names of a ledger that has copies. A ledger of one process is the first. */
+  public static final List<NodeId> LEDGER_COPIES =
+      List.of(LEDGER, new NodeId(Role.LEDGER, 0, 1), new NodeId(Role.LEDGER, 0, 2));
 
   /** What a node does. */
   public enum Role {
@@ -45,6 +49,8 @@ public record NodeId(Role role, int zone, int index) {
     String[] parts = name.split("-", -1);
     if (name.equals("ledger")) {
       return LEDGER;
+    } else if (name.matches("ledger-[12]")) {
+      return LEDGER_COPIES.get(Integer.parseInt(parts[1]));
     } else if (name.matches("watchtower-\\d{1,5}")) {
       return ofWatchtower(Integer.parseInt(parts[1]));
     } else if (name.matches("gateway-\\d{1,5}")) {
@@ -55,7 +61,17 @@ public record NodeId(Role role, int zone, int index) {
     throw new MalformedException(
         "node name is '"
             + name
-            + "', expected ledger, watchtower-INDEX, gateway-INDEX or zone-ZONE-INDEX");
+            + "', expected ledger, ledger-1, ledger-2, watchtower-INDEX, gateway-INDEX or zone-ZONE-INDEX");
+  }
+
+  /** Returns the three nodes that share this node's replicated log, including it. */
+  public List<NodeId> listQuorum() {
+    return switch (role) {
+      case LEDGER -> LEDGER_COPIES;
+      case ZONE -> listReplicas(zone);
+      case WATCHTOWER, GATEWAY ->
+          throw new IllegalArgumentException(this + " has no replicated log");
+    };
   }
 
   public boolean isReplicaOf(int otherZone) {
@@ -80,7 +96,7 @@ public record NodeId(Role role, int zone, int index) {
   @Override
   public String toString() {
     return switch (role) {
-      case LEDGER -> "ledger";
+      case LEDGER -> index == 0 ? "ledger" : "ledger-" + index;
       case ZONE -> "zone-" + zone + "-" + index;
       case WATCHTOWER -> "watchtower-" + index;
       case GATEWAY -> "gateway-" + index;

@@ -2,6 +2,7 @@ package io.nereid.runtime.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 class TopologyTest {
   @Test
@@ -34,6 +36,21 @@ class TopologyTest {
             "watchtower-0@old",
             "watchtower-1@new",
             "gateway-1@new");
+  }
+
+  @Test
+  void keepsTheCopiesOfTheLedgerOutOfTheNodesOfItsJson() {
+    Topology topology =
+        new Topology(createNodes("host", "ledger ledger-1 ledger-2 watchtower-0"), List.of());
+
+    byte[] json = Json.encode(topology);
+
+    JsonNode fields = Json.MAPPER.readTree(json);
+    assertThat(fields.get("nodes").findValuesAsString("name"))
+        .containsExactly("ledger", "watchtower-0");
+    assertThat(fields.get("ledger_copies").findValuesAsString("name"))
+        .containsExactly("ledger-1", "ledger-2");
+    assertThat(Json.decode(json, Topology.class)).isEqualTo(topology);
   }
 
   private static List<Topology.Node> createNodes(String host, String names) {

@@ -2,6 +2,7 @@ package io.nereid.runtime.net;
 
 import io.nereid.runtime.config.Topology;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -79,6 +80,11 @@ public abstract class MultiplexedNetwork implements Network {
       @Override
       public String getUrl(NodeId peer, Topology initial) {
         return MultiplexedNetwork.this.getUrl(peer, initial);
+      }
+
+      @Override
+      public List<NodeId> listLedgerNodes() {
+        return MultiplexedNetwork.this.listLedgerNodes();
       }
 
       @Override

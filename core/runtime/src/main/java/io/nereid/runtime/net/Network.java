@@ -2,6 +2,7 @@ package io.nereid.runtime.net;
 
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.config.Topology;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,11 @@ public interface Network {
   /** Returns the URL of {@code node} in the newest topology, or else in {@code initial}. */
   default String getUrl(NodeId node, Topology initial) {
     return initial.getNode(node).url();
+  }
+
+  /** Returns the ledger's one or three nodes in the newest topology. */
+  default List<NodeId> listLedgerNodes() {
+    return List.of(NodeId.LEDGER);
   }
 
   /** Returns the bytes that wait to be sent to {@code peer}, from all zones of this node. */

@@ -22,6 +22,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -231,6 +232,11 @@ public final class NettyNetwork extends MultiplexedNetwork {
   @Override
   public String getUrl(NodeId node, Topology initial) {
     return Objects.requireNonNullElse(newestTopology, initial).getNode(node).url();
+  }
+
+  @Override
+  public List<NodeId> listLedgerNodes() {
+    return NodeId.LEDGER_COPIES.stream().filter(addresses::containsKey).toList();
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.nereid.replication.LogId;
 import io.nereid.replication.RaftLog;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.BatchLog;
@@ -74,7 +75,6 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     log =
         RaftLog.start(
             new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
-            group.getFirstZone(),
             new LogId(
                 group.genesis().computeNetworkId(), "zone-" + zoneNames + "/" + directoryName),
             this,
@@ -87,9 +87,13 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   }
 
   private static boolean isLedgerOnReplicaHost(GroupContext group) {
-    String ledgerHost = group.topology().getNode(NodeId.LEDGER).host();
+    Topology topology = group.topology();
+    List<String> ledgerHosts =
+        topology.listNames(NodeId.Role.LEDGER).stream()
+            .map(it -> topology.getNode(it).host())
+            .toList();
     return NodeId.listReplicas(group.getFirstZone()).stream()
-        .anyMatch(replica -> group.topology().getNode(replica).host().equals(ledgerHost));
+        .anyMatch(replica -> ledgerHosts.contains(topology.getNode(replica).host()));
   }
 
   public int getLogGeneration() {
