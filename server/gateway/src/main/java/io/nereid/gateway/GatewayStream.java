@@ -2,7 +2,6 @@ package io.nereid.gateway;
 
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
-import io.nereid.peer.api.JsonTranscoder;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.GatewayTopics.Event;
 import io.nereid.protocol.api.ApiError;
@@ -12,6 +11,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;

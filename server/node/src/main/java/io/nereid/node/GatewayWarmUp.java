@@ -1,6 +1,5 @@
 package io.nereid.node;
 
-import io.nereid.peer.api.JsonTranscoder;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
@@ -28,6 +27,7 @@ import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.netty.NettyEventLoop;

@@ -3,19 +3,24 @@ package io.nereid.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.nereid.peer.api.JsonTranscoder;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.IncomingDebits;
+import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.json.JsonTranscoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -99,6 +104,48 @@ class EncodingPropertiesTest {
               JsonTranscoder.transcode(
                   type, new Decoder(binary, 0, random.nextInt(binary.length))));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        ChannelView.class,
+        CreditRecord.class,
+        StateRecord.class,
+        ChannelEvidence.class,
+        TitleProof.class,
+        IncomingDebits.class,
+        IncomingTransfer.Matches.class,
+        Submission.class,
+        Outcome.class
+      })
+  void transcoderReadsOnlyWhatJacksonReadsAsTheSameValue(Class<Object> type) {
+    int acceptedCount = 0;
+    for (int i = 0; i < 10 * VALUE_COUNT; i++) {
+      Object value = generator.generateValue(type);
+      byte[] encoded = JsonTranscoder.encode(value, type);
+      assertThat(encoded).isEqualTo(Json.encode(value));
+      assertThat(JsonTranscoder.decode(encoded, type)).isEqualTo(value);
+      if (JsonTranscoder.decodeCanonical(encoded, type) == null) {
+        continue;
+      }
+      List<byte[]> documents =
+          new ArrayList<>(acceptedCount++ < 3 ? Mutations.listJsonMutations(encoded) : List.of());
+      for (int j = 0; j < MUTATION_COUNT; j++) {
+        documents.add(Arrays.copyOf(encoded, random.nextInt(encoded.length)));
+        documents.add(Mutations.mutateBytes(encoded, random));
+        byte[] changed = encoded.clone();
+        changed[random.nextInt(changed.length)] = (byte) random.nextInt(' ', 128);
+        documents.add(changed);
+      }
+      for (byte[] document : documents) {
+        Object decoded = JsonTranscoder.decodeCanonical(document, type);
+        if (decoded != null) {
+          assertThat(decoded).isEqualTo(Json.decode(document, type));
+        }
+      }
+    }
+    assertThat(acceptedCount).isPositive();
   }
 
   private static void assertMalformed(Runnable parse) {

@@ -4,7 +4,7 @@ import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.json.JsonTranscoder;
 
 /** The body of {@code POST /v1/transfers}: a transfer, and the opening of its next state. */
 public record Submission(SignedTransfer transfer, StateOpening opening) {
@@ -17,7 +17,7 @@ public record Submission(SignedTransfer transfer, StateOpening opening) {
           ErrorCode.REQUEST_TOO_LARGE,
           "the body has " + json.size() + " bytes, and the limit is " + MAX_JSON_BYTES);
     }
-    return Json.decode(json.array(), Submission.class);
+    return JsonTranscoder.decode(json.array(), Submission.class);
   }
 
   public Transfer terms() {

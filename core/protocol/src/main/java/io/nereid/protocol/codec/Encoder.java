@@ -118,8 +118,13 @@ public final class Encoder {
   public Encoder writeFramed(Consumer<Encoder> writer) {
     int start = writeInt(0).size;
     writer.accept(this);
-    INT.set(buffer, start - Integer.BYTES, size - start);
+    setInt(start - Integer.BYTES, size - start);
     return this;
+  }
+
+  /** Replaces the integer that was written at {@code offset}. */
+  public void setInt(int offset, int value) {
+    INT.set(buffer, offset, value);
   }
 
   public int size() {

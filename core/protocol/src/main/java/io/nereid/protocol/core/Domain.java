@@ -123,7 +123,8 @@ public enum Domain {
     }
   }
 
-  private Encoder writePrefix(Encoder out) {
+  /** Appends this domain's tag and version to {@code out}. */
+  public Encoder writePrefix(Encoder out) {
     return out.writeByte(tag).writeByte(version);
   }
 

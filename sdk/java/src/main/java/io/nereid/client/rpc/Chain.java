@@ -12,6 +12,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.json.JsonTranscoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +84,7 @@ public abstract sealed class Chain<R> {
   abstract Page<R> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown);
 
   final R decodeRecord(byte[] json) {
-    return Json.decode(json, recordType);
+    return JsonTranscoder.decode(json, recordType);
   }
 
   /** Returns the chain's segment in URLs. */

@@ -15,7 +15,6 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
@@ -25,6 +24,7 @@ import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpRequest;
 import java.time.Duration;
@@ -389,7 +389,7 @@ public final class ChannelReader {
         () ->
             servers.fetch(
                 createRequest(path, query, "application/json"),
-                body -> Json.decode(body, type),
+                body -> JsonTranscoder.decode(body, type),
                 deadline.getRemaining()),
         deadline,
         MAX_CLOCK_CORRECTIONS);

@@ -5,6 +5,7 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.json.JsonTranscoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +37,12 @@ public final class ZoneClient {
   /** Returns the verified outcome. A failure leaves it unknown unless the error says otherwise. */
   public CompletableFuture<Outcome> submit(Submission submission, Duration timeout) {
     Deadline deadline = Deadline.after(servers.loop(), timeout);
+    byte[] json = JsonTranscoder.encode(submission, Submission.class);
     return servers
-        .postJson("/v1/transfers", submission, Outcome.class, timeout)
+        .fetch(
+            ServerGroup.createPost("/v1/transfers", "application/json", json),
+            body -> JsonTranscoder.decode(body, Outcome.class),
+            timeout)
         .thenCompose(
             outcome ->
                 verifier.verify(

@@ -5,7 +5,7 @@ import io.nereid.protocol.api.BatchFormat.IndexedOutcome;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.http.HttpRequest;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ public enum WireFormat {
     byte[] body =
         this == BATCH
             ? BatchFormat.SUBMISSIONS.encode(submissions)
-            : Json.encode(submissions.get(0));
+            : JsonTranscoder.encode(submissions.get(0), Submission.class);
     return new HttpRequest(
         "POST", path, Map.of(), Map.of("content-type", contentType), new Bytes(body));
   }
@@ -43,6 +43,6 @@ public enum WireFormat {
   IndexedOutcome decodeOutcome(byte[] frame) {
     return this == BATCH
         ? BatchFormat.OUTCOME.decode(frame)
-        : new IndexedOutcome(0, Json.decode(frame, Outcome.class));
+        : new IndexedOutcome(0, JsonTranscoder.decode(frame, Outcome.class));
   }
 }

@@ -6,6 +6,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
