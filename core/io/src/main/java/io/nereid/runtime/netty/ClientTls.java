@@ -3,9 +3,9 @@ package io.nereid.runtime.netty;
 import io.nereid.runtime.tls.Pem;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslContextOption;
-import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,9 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -32,91 +30,98 @@ final class ClientTls {
   private record Trust(@Nullable String authorityPem, boolean isPublic) {}
 
   /** A context holds the sessions, which thus outlast the client that established them. */
-  private static final Map<Trust, SslContext> SHARED_CONTEXTS = new HashMap<>();
+  private static final Map<Trust, ClientTlsContext> SHARED_CONTEXTS = new HashMap<>();
 
   private ClientTls() {}
 
   /** Trusts only the authority {@code authorityPem}, or the system's authorities if it is null. */
-  static SslContext getHttpClient(@Nullable String authorityPem) {
+  static ClientTlsContext getHttpClient(@Nullable String authorityPem) {
     return getShared(
-        new Trust(authorityPem, false), () -> createHttpClient(authorityPem, SslProvider.OPENSSL));
+        new Trust(authorityPem, false),
+        () ->
+            authorityPem == null
+                ? createEngineClient(SslContextBuilder.forClient())
+                : createNodeClient(List.of(Pem.parseCertificate(authorityPem)), true));
   }
 
   /** Trusts the system's authorities and {@code authorityPem}. */
-  static SslContext getPublicClient(String authorityPem) {
-    return getShared(new Trust(authorityPem, true), () -> createPublicClient(authorityPem));
+  static ClientTlsContext getPublicClient(String authorityPem) {
+    return getShared(
+        new Trust(authorityPem, true),
+        () -> {
+          List<X509Certificate> authorities =
+              new ArrayList<>(List.of(createTrustManager(null).getAcceptedIssuers()));
+          authorities.add(Pem.parseCertificate(authorityPem));
+          return createEngineClient(
+              SslContextBuilder.forClient()
+                  .option(OpenSslContextOption.GROUPS, listGroups())
+                  .trustManager(createTrustManager(authorities)),
+              "TLSv1.3");
+        });
   }
 
-  private static synchronized SslContext getShared(Trust trust, Supplier<SslContext> factory) {
+  /** Returns a context that resumes no session. It needs BoringSSL. */
+  static ClientTlsContext createIsolatedClient(String authorityPem) {
+    OpenSsl.ensureAvailability();
+    return createNodeClient(List.of(Pem.parseCertificate(authorityPem)), false);
+  }
+
+  private static synchronized ClientTlsContext getShared(
+      Trust trust, Supplier<ClientTlsContext> factory) {
     if (SHARED_CONTEXTS.size() >= MAX_SHARED_CONTEXTS && !SHARED_CONTEXTS.containsKey(trust)) {
       SHARED_CONTEXTS.clear();
     }
     return SHARED_CONTEXTS.computeIfAbsent(trust, unused -> factory.get());
   }
 
-  /**
-   * Returns a context that resumes no session. Its engines need no finalizer, which is much cheaper
-   * for the collector, but the context itself is never freed.
-   */
-  static SslContext createIsolatedClient(@Nullable String authorityPem) {
-    SslContext context = createHttpClient(authorityPem, SslProvider.OPENSSL_REFCNT);
-    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
-      sessions.setSessionCacheEnabled(false);
-    }
-    return context;
-  }
-
-  private static SslContext createHttpClient(@Nullable String authorityPem, SslProvider provider) {
-    SslContextBuilder builder =
-        authorityPem == null
-            ? SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS")
-            : createNodeClient()
-                .trustManager(createTrustManager(List.of(Pem.parseCertificate(authorityPem))));
-    // Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2.
-    return build(builder, provider, "TLSv1.3", "TLSv1.2");
+  private static ClientTlsContext createNodeClient(
+      List<X509Certificate> authorities, boolean resumesSessions) {
+    X509TrustManager trustManager = createTrustManager(authorities);
+    return OpenSsl.isAvailable()
+        ? new BoringSslClientContext(
+            new ChainValidator(trustManager), listGroups(), resumesSessions)
+        : createEngineClient(SslContextBuilder.forClient().trustManager(trustManager));
   }
 
   /**
-   * Offers only P-256, which every TLS 1.3 server has, unless the JDK's property names the groups.
-   * The post-quantum hybrid costs both ends 2.5 times as much (journal/gateways.md).
+   * Only P-256, which every TLS 1.3 server has, unless the JDK's property names the groups. The
+   * post-quantum hybrid costs both ends 2.5 times as much (journal/gateways.md).
    */
-  private static SslContextBuilder createNodeClient() {
-    SslContextBuilder builder =
-        SslContextBuilder.forClient()
-            .endpointIdentificationAlgorithm("HTTPS")
-            .option(OpenSslContextOption.USE_TASKS, false);
-    return System.getProperty("jdk.tls.namedGroups") == null
-        ? builder.option(OpenSslContextOption.GROUPS, new String[] {"P-256"})
-        : builder;
+  private static String[] listGroups() {
+    return System.getProperty("jdk.tls.namedGroups", "P-256").split(",", -1);
   }
 
-  private static SslContext createPublicClient(String authorityPem) {
-    try {
-      TrustManagerFactory system = TrustManagerFactory.getInstance("PKIX");
-      system.init((KeyStore) null);
-      List<X509Certificate> authorities =
-          new ArrayList<>(
-              List.of(((X509TrustManager) system.getTrustManagers()[0]).getAcceptedIssuers()));
-      authorities.add(Pem.parseCertificate(authorityPem));
-      return build(
-          createNodeClient().trustManager(createTrustManager(authorities)),
-          SslProvider.OPENSSL,
-          "TLSv1.3");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot read the system's certificate authorities", e);
-    }
+  /** Nodes accept only TLS 1.3, but a merchant's endpoint may have only TLS 1.2. */
+  private static ClientTlsContext createEngineClient(SslContextBuilder builder) {
+    return createEngineClient(builder, "TLSv1.3", "TLSv1.2");
   }
 
-  private static TrustManager createTrustManager(List<X509Certificate> authorities) {
+  private static ClientTlsContext createEngineClient(
+      SslContextBuilder builder, String... protocols) {
+    SslContext context =
+        build(builder.endpointIdentificationAlgorithm("HTTPS"), SslProvider.OPENSSL, protocols);
+    return (channel, host, port) -> {
+      SslHandler handler = context.newHandler(channel.alloc(), host, port);
+      handler.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addFirst(handler);
+      return handler.handshakeFuture();
+    };
+  }
+
+  /** Trusts the system's authorities if {@code authorities} is null. */
+  private static X509TrustManager createTrustManager(@Nullable List<X509Certificate> authorities) {
     try {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (X509Certificate authority : authorities) {
-        store.setCertificateEntry(Integer.toString(store.size()), authority);
+      KeyStore store = null;
+      if (authorities != null) {
+        store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (X509Certificate authority : authorities) {
+          store.setCertificateEntry(Integer.toString(store.size()), authority);
+        }
       }
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(store);
-      return new CachingTrustManager((X509ExtendedTrustManager) factory.getTrustManagers()[0]);
+      return (X509TrustManager) factory.getTrustManagers()[0];
     } catch (GeneralSecurityException | IOException e) {
       throw new IllegalStateException("cannot create a trust manager", e);
     }

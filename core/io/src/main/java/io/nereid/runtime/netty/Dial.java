@@ -55,7 +55,7 @@ final class Dial {
 
   /** {@code timeout} includes the lookup. */
   void start(HostResolver resolver, String host, Duration timeout) {
-    deadline = loop.schedule(timeout, () -> failWithTimeout(timeout));
+    deadline = loop.scheduleCoarsely(timeout, () -> failWithTimeout(timeout));
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal != null) {
       addAddresses(List.of(literal));

@@ -4,26 +4,19 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringEncoder;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.time.Duration;
-import java.util.function.Consumer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a client. Its listener gets exactly one final event, unless it is cancelled. */
-final class HttpCall implements Cancellable {
+final class HttpCall implements Cancellable, HttpResponseReader.Receiver {
   private final NettyEventLoop loop;
   private final HttpConnectionPool pool;
-  private final FullHttpRequest message;
+  private final HttpRequest request;
+  private final byte[] head;
   private final HttpClient.Listener listener;
   private final Cancellable timer;
   private @Nullable HttpClientConnection connection;
@@ -37,20 +30,38 @@ final class HttpCall implements Cancellable {
       HttpClient.Listener listener) {
     this.loop = loop;
     this.pool = pool;
-    this.message = encode(pool.getBase(), request);
+    this.request = request;
+    this.head = HttpRequestWriter.encodeHead(pool.getBase(), request);
     this.listener = listener;
-    this.timer = loop.schedule(timeout, () -> onTimeout(timeout));
+    this.timer = loop.scheduleCoarsely(timeout, () -> onTimeout(timeout));
   }
 
-  /** Binds this call to {@code assigned}, and returns the message to write. */
-  FullHttpRequest start(HttpClientConnection assigned) {
+  /** Binds this call to {@code assigned}, and returns the reader of its response. */
+  HttpResponseReader start(HttpClientConnection assigned) {
     connection = assigned;
-    return message;
+    return new HttpResponseReader(this, request.method().equals("HEAD"));
   }
 
-  void notifyListener(Consumer<HttpClient.Listener> event) {
+  /** Writes the request, without a flush. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports to the pipeline.
+  void writeTo(Channel channel) {
+    channel.write(Unpooled.wrappedBuffer(head), channel.voidPromise());
+    if (request.body().size() > 0) {
+      channel.write(Unpooled.wrappedBuffer(request.body().array()), channel.voidPromise());
+    }
+  }
+
+  @Override
+  public void onHeaders(int status, Map<String, String> headers) {
     if (!isDone) {
-      loop.runGuarded(() -> event.accept(listener));
+      loop.runGuarded(() -> listener.onHeaders(status, headers));
+    }
+  }
+
+  @Override
+  public void onData(byte[] data) {
+    if (!isDone) {
+      loop.runGuarded(() -> listener.onData(data));
     }
   }
 
@@ -87,36 +98,5 @@ final class HttpCall implements Cancellable {
     fail(
         new SocketTimeoutException(
             "no complete response from " + pool.getBase() + " in " + timeout.toMillis() + " ms"));
-  }
-
-  private static FullHttpRequest encode(URI base, HttpRequest request) {
-    QueryStringEncoder target =
-        new QueryStringEncoder(base.getRawPath() + encodePath(request.path()));
-    request.query().forEach(target::addParam);
-    FullHttpRequest message =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1,
-            HttpMethod.valueOf(request.method()),
-            request.headers().getOrDefault(HttpRequest.ENCODED_TARGET, target.toString()),
-            Unpooled.wrappedBuffer(request.body().array()));
-    request
-        .headers()
-        .forEach(
-            (name, value) -> {
-              if (!name.equals(HttpRequest.ENCODED_TARGET)) {
-                message.headers().set(name, value);
-              }
-            });
-    message.headers().set(HttpHeaderNames.HOST, base.getRawAuthority());
-    HttpUtil.setContentLength(message, request.body().size());
-    return message;
-  }
-
-  private static String encodePath(String path) {
-    try {
-      return new URI(null, null, path, null).toASCIIString();
-    } catch (URISyntaxException e) {
-      throw new IllegalArgumentException("path '" + path + "' is invalid", e);
-    }
   }
 }

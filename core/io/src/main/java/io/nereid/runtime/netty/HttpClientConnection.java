@@ -1,21 +1,13 @@
 package io.nereid.runtime.netty;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpStatusClass;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Locale;
-import java.util.Map;
+import java.net.ProtocolException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a client, which passes the parts of a response to the current call. */
@@ -25,8 +17,7 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
   private final HttpConnectionPool pool;
   private final Channel channel;
   private @Nullable HttpCall call;
-  private boolean isInterimResponse;
-  private boolean keepAlive;
+  private @Nullable HttpResponseReader reader;
   private boolean isClosed;
 
   HttpClientConnection(NettyEventLoop loop, HttpConnectionPool pool, Channel channel) {
@@ -37,8 +28,10 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
 
   void send(HttpCall next) {
     call = next;
+    reader = next.start(this);
+    next.writeTo(channel);
     // At once, so that the first request shares a packet with the end of the handshake.
-    channel.writeAndFlush(next.start(this), channel.voidPromise());
+    channel.flush();
     TcpOptions.delayAcknowledgements(channel);
   }
 
@@ -71,46 +64,43 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    // A pooled buffer's array would be reused.
+    boolean needsCopy = !(input instanceof UnpooledHeapByteBuf);
+    byte[] bytes =
+        ByteBufUtil.getBytes(input, input.readerIndex(), input.readableBytes(), needsCopy);
+    input.release();
+    HttpCall current = call;
+    HttpResponseReader response = reader;
     try {
-      if (call == null || !(message instanceof HttpObject part)) {
+      if (current == null || response == null) {
         close();
-      } else if (part.decoderResult().isFailure()) {
-        fail(part.decoderResult().cause());
-      } else {
-        readPart(call, part);
+      } else if (response.read(bytes)) {
+        completeCall(current, response.isReusable());
       }
-    } finally {
-      ReferenceCountUtil.release(message);
+    } catch (ProtocolException e) {
+      fail(e);
     }
   }
 
-  private void readPart(HttpCall current, HttpObject part) {
-    if (part instanceof HttpResponse head) {
-      isInterimResponse = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
-      keepAlive = HttpUtil.isKeepAlive(head);
-      if (!isInterimResponse) {
-        Map<String, String> headers = toMap(head.headers());
-        current.notifyListener(listener -> listener.onHeaders(head.status().code(), headers));
-      }
+  private void completeCall(HttpCall completed, boolean isReusable) {
+    call = null;
+    reader = null;
+    if (isReusable && !isClosed && channel.isActive()) {
+      pool.release(this);
+    } else {
+      close();
     }
-    if (part instanceof HttpContent content && content.content().isReadable()) {
-      byte[] data = ByteBufUtil.getBytes(content.content());
-      current.notifyListener(listener -> listener.onData(data));
-    }
-    if (part instanceof LastHttpContent && !isInterimResponse) {
-      call = null;
-      if (keepAlive && !isClosed && channel.isActive()) {
-        pool.release(this);
-      } else {
-        close();
-      }
-      current.complete();
-    }
+    completed.complete();
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    fail(new IOException("closed by the server"));
+    if (call != null && reader != null && reader.isEndedByClose()) {
+      completeCall(call, false);
+    } else if (!isClosed) {
+      fail(new IOException("closed by the server"));
+    }
   }
 
   @Override
@@ -128,17 +118,5 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
       loop.execute(() -> failed.fail(failure));
     }
     close();
-  }
-
-  /** Returns {@code headers} with lower-case names and repeated values joined by commas. */
-  static Map<String, String> toMap(HttpHeaders headers) {
-    Map<String, String> map = new LinkedHashMap<>();
-    for (Map.Entry<String, String> header : headers) {
-      map.merge(
-          header.getKey().toLowerCase(Locale.ROOT),
-          header.getValue(),
-          (first, second) -> first + ", " + second);
-    }
-    return map;
   }
 }

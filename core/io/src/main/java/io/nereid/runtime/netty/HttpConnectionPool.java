@@ -4,11 +4,9 @@ import io.nereid.protocol.core.Backports;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HandshakeException;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,6 +34,7 @@ final class HttpConnectionPool {
 
   private static final int MAX_WAITING_CALLS = 1 << 16;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
 
   /** Below the server's idle timeout, so that a request rarely races with the server's close. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
@@ -48,7 +47,7 @@ final class HttpConnectionPool {
   private final NettyEventLoop loop;
   private final URI base;
   private final int port;
-  private final @Nullable SslContext tlsContext;
+  private final @Nullable ClientTlsContext tlsContext;
   private final @Nullable Executor handshakeExecutor;
   private final @Nullable URI proxy;
   private final boolean isResetOnClose;
@@ -67,7 +66,7 @@ final class HttpConnectionPool {
   HttpConnectionPool(
       NettyEventLoop loop,
       URI base,
-      @Nullable SslContext tlsContext,
+      @Nullable ClientTlsContext tlsContext,
       @Nullable Executor handshakeExecutor,
       @Nullable URI proxy,
       boolean isResetOnClose) {
@@ -185,31 +184,36 @@ final class HttpConnectionPool {
     }
     HttpClientConnection connection = new HttpClientConnection(loop, this, channel);
     connections.add(connection);
-    channel
-        .pipeline()
-        .addLast(
-            new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 16), false, false),
-            connection);
+    channel.pipeline().addLast(connection);
     if (tlsContext == null) {
       onEstablished(connection);
       return;
     }
-    SslHandler tls = tlsContext.newHandler(channel.alloc(), base.getHost(), port);
-    tls.handshakeFuture()
-        .addListener(
-            handshake -> {
-              if (handshake.isSuccess()) {
-                onEstablished(connection);
-              } else {
-                connectingCount--;
-                failWaitingCalls(new HandshakeException(describeFailure(handshake.cause())));
-                connection.close();
-              }
-            });
-    channel.pipeline().addFirst(tls);
+    Future<?> handshake = tlsContext.startHandshake(channel, base.getHost(), port);
+    Cancellable timer =
+        loop.scheduleCoarsely(
+            HANDSHAKE_TIMEOUT,
+            () ->
+                failHandshake(
+                    connection, new SocketTimeoutException("the TLS handshake timed out")));
+    handshake.addListener(
+        result -> {
+          timer.cancel();
+          if (result.isSuccess()) {
+            onEstablished(connection);
+          } else {
+            connectingCount--;
+            failHandshake(connection, result.cause());
+          }
+        });
     if (handshakeExecutor != null) {
-      channel.pipeline().addFirst(new HandshakeGate(tls.handshakeFuture(), handshakeExecutor));
+      channel.pipeline().addFirst(new HandshakeGate(handshake, handshakeExecutor));
     }
+  }
+
+  private void failHandshake(HttpClientConnection connection, Throwable cause) {
+    failWaitingCalls(new HandshakeException(describeFailure(cause)));
+    connection.close();
   }
 
   IOException describeFailure(Throwable cause) {
@@ -251,7 +255,7 @@ final class HttpConnectionPool {
    */
   private void scheduleIdleCheck() {
     if (idleTimer == null && !idleConnections.isEmpty() && !isClosed) {
-      idleTimer = loop.schedule(IDLE_TIMEOUT.dividedBy(4), this::closeIdleConnections);
+      idleTimer = loop.scheduleCoarsely(IDLE_TIMEOUT.dividedBy(4), this::closeIdleConnections);
     }
   }
 

@@ -54,6 +54,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
   private final AtomicLong busyNanos = new AtomicLong();
   private final AtomicLong pollIntervalNanos = new AtomicLong();
+  private final CoarseTimers coarseTimers = new CoarseTimers(this);
   private int blockingWorkCount;
 
   private NettyEventLoop(String name, int workerCount, Consumer<Throwable> failureHandler) {
@@ -168,7 +169,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    * Events, timers and other threads' tasks then share a wake-up, and wait for up to that long.
    * Thread-safe.
    */
-  void setMinPollInterval(Duration interval) {
+  public void setMinPollInterval(Duration interval) {
     pollIntervalNanos.set(interval.toNanos());
   }
 
@@ -188,6 +189,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         executor.schedule(
             () -> runGuarded(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
+  }
+
+  /** Like {@link #schedule}, and much cheaper, for a timeout that may fire 3% late. */
+  public Cancellable scheduleCoarsely(Duration delay, Runnable task) {
+    return coarseTimers.schedule(delay, task);
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.http.HttpRequest;
-import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 public final class NettyHttpClient implements HttpClient {
   private final NettyEventLoop loop;
 
-  private final Supplier<SslContext> tlsContextFactory;
-  private Map<String, Supplier<SslContext>> publicContextFactories = Map.of();
+  private final Supplier<ClientTlsContext> tlsContextFactory;
+  private Map<String, Supplier<ClientTlsContext>> publicContextFactories = Map.of();
   private final Map<String, HttpConnectionPool> pools = new HashMap<>();
-  private @Nullable SslContext tlsContext;
+  private @Nullable ClientTlsContext tlsContext;
   private HttpProxies proxies = HttpProxies.NONE;
   private @Nullable Executor handshakeExecutor;
   private boolean isClosed;
@@ -36,7 +35,7 @@ public final class NettyHttpClient implements HttpClient {
   }
 
   private NettyHttpClient(
-      NettyEventLoop loop, Supplier<SslContext> tlsContextFactory, boolean isResetOnClose) {
+      NettyEventLoop loop, Supplier<ClientTlsContext> tlsContextFactory, boolean isResetOnClose) {
     this.isResetOnClose = isResetOnClose;
     this.loop = loop;
     this.tlsContextFactory = tlsContextFactory;
@@ -48,7 +47,7 @@ public final class NettyHttpClient implements HttpClient {
   public static NettyHttpClient ofNetwork(NettyEventLoop loop, ClientConfig network) {
     NettyHttpClient client =
         new NettyHttpClient(loop, () -> ClientTls.getHttpClient(network.caCertificate()), true);
-    Supplier<SslContext> factory = () -> ClientTls.getPublicClient(network.caCertificate());
+    Supplier<ClientTlsContext> factory = () -> ClientTls.getPublicClient(network.caCertificate());
     client.publicContextFactories =
         network.topology().listPublicHosts().stream()
             .collect(Collectors.toMap(host -> host, unused -> factory));
@@ -62,7 +61,10 @@ public final class NettyHttpClient implements HttpClient {
    */
   public static Supplier<NettyHttpClient> createIsolatedFactory(
       NettyEventLoop loop, @Nullable String caCertificatePem, Executor handshakeExecutor) {
-    SslContext shared = ClientTls.createIsolatedClient(caCertificatePem);
+    ClientTlsContext shared =
+        caCertificatePem == null
+            ? ClientTls.getHttpClient(null)
+            : ClientTls.createIsolatedClient(caCertificatePem);
     return () -> {
       NettyHttpClient client = new NettyHttpClient(loop, () -> shared, true);
       client.handshakeExecutor = handshakeExecutor;
@@ -116,7 +118,7 @@ public final class NettyHttpClient implements HttpClient {
           "URL is '" + baseUrl + "', expected http[s]://HOST[:PORT]");
     }
     URI proxy = proxies.findProxy(base).orElse(null);
-    Supplier<SslContext> publicFactory = publicContextFactories.get(base.getHost());
+    Supplier<ClientTlsContext> publicFactory = publicContextFactories.get(base.getHost());
     if (usesTls && publicFactory != null) {
       return new HttpConnectionPool(
           loop, base, publicFactory.get(), handshakeExecutor, proxy, isResetOnClose);

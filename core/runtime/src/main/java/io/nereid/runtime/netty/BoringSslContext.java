@@ -69,7 +69,7 @@ final class BoringSslContext implements ServerTlsContext {
   @Override
   public ChannelHandler createHandler(
       ByteBufAllocator allocator, Offloader offloader, Runnable onHttp2) {
-    return new BoringSslHandler(this, offloader, onHttp2);
+    return new BoringSslServerHandler(this, offloader, onHttp2);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpUtil;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -141,12 +143,7 @@ final class HttpRequestReader {
     boolean isHttp10 = !start.protocolVersion().equals(HttpVersion.HTTP_1_1);
     clearBody();
     return new Result(
-        new HttpRequest(
-            start.method().name(),
-            path,
-            query,
-            HttpClientConnection.toMap(start.headers()),
-            content),
+        new HttpRequest(start.method().name(), path, query, toMap(start.headers()), content),
         isHttp10,
         !isHttp10 && HttpUtil.isKeepAlive(start));
   }
@@ -172,5 +169,17 @@ final class HttpRequestReader {
               + " bytes, above the limit of "
               + HttpLimits.MAX_BODY_BYTES);
     }
+  }
+
+  /** Returns {@code headers} with lower-case names and repeated values joined by commas. */
+  private static Map<String, String> toMap(HttpHeaders headers) {
+    Map<String, String> map = new LinkedHashMap<>();
+    for (Map.Entry<String, String> header : headers) {
+      map.merge(
+          header.getKey().toLowerCase(Locale.ROOT),
+          header.getValue(),
+          (first, second) -> first + ", " + second);
+    }
+    return map;
   }
 }

@@ -41,7 +41,9 @@ final class FirstVisit {
 
   /** Pays at the scheduled send. Reports nothing if the payment stays unknown or pending. */
   void pay() {
-    context.runAt(sendTime, () -> Futures.observe(context.loop(), wallet, this::send, _ -> {}));
+    context
+        .loop()
+        .runAt(sendTime, () -> Futures.observe(context.loop(), wallet, this::send, _ -> {}));
   }
 
   /** Disconnects. A second call does nothing. */

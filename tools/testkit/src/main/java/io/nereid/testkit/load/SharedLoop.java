@@ -1,17 +1,11 @@
 package io.nereid.testkit.load;
 
 import io.nereid.runtime.Cancellable;
-import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.InlineLoop;
+import io.nereid.runtime.netty.NettyEventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -20,11 +14,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class SharedLoop extends InlineLoop {
   /** Timers of at least this length are timeouts and checks, which may fire a little late. */
-  private static final Duration MIN_COARSE_DELAY = Duration.ofSeconds(1);
+  private static final Duration MIN_COARSE_DELAY = Duration.ofMillis(100);
 
-  private static final long TICK_NANOS = Duration.ofMillis(50).toNanos();
-
-  private final Map<Long, Set<CoarseTimer>> timersByTick = new HashMap<>();
+  private final NettyEventLoop thread;
 
   // Callers bound the number of their connections, each of which adds a few tasks to these.
   private final Deque<Runnable> backgroundTasks = new ArrayDeque<>();
@@ -33,16 +25,9 @@ public final class SharedLoop extends InlineLoop {
   private final AtomicLong maxIdleWaitNanos = new AtomicLong();
   private boolean isDraining;
 
-  private static final class CoarseTimer {
-    final Runnable task;
-
-    CoarseTimer(Runnable task) {
-      this.task = task;
-    }
-  }
-
-  public SharedLoop(EventLoop loop) {
-    super(loop);
+  public SharedLoop(NettyEventLoop thread) {
+    super(thread);
+    this.thread = thread;
   }
 
   /**
@@ -74,29 +59,20 @@ public final class SharedLoop extends InlineLoop {
 
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
-    if (delay.compareTo(MIN_COARSE_DELAY) < 0) {
-      return super.schedule(delay, task);
-    }
-    long now = nanoTime();
-    long tick = Math.ceilDiv(now + delay.toNanos(), TICK_NANOS);
-    Set<CoarseTimer> timers =
-        timersByTick.computeIfAbsent(
-            tick,
-            _ -> {
-              super.schedule(Duration.ofNanos(tick * TICK_NANOS - now), () -> fireTimers(tick));
-              return new LinkedHashSet<>();
-            });
-    CoarseTimer timer = new CoarseTimer(task);
-    timers.add(timer);
-    return () -> timers.remove(timer);
+    return delay.compareTo(MIN_COARSE_DELAY) < 0
+        ? thread.schedule(delay, task)
+        : thread.scheduleCoarsely(delay, task);
   }
 
-  private void fireTimers(long tick) {
-    Set<CoarseTimer> timers = Objects.requireNonNull(timersByTick.remove(tick));
-    for (CoarseTimer timer : List.copyOf(timers)) {
-      if (timers.remove(timer)) {
-        timer.task.run();
-      }
+  /**
+   * Runs {@code task} at the {@code nanoTime} {@code time}, or inside this call if that has passed.
+   */
+  void runAt(long time, Runnable task) {
+    long delayNanos = time - nanoTime();
+    if (delayNanos > 0) {
+      thread.schedule(Duration.ofNanos(delayNanos), task);
+    } else {
+      task.run();
     }
   }
 

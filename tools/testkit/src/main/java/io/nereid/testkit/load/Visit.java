@@ -114,15 +114,19 @@ final class Visit {
       return;
     }
     currentAttempt = attempt;
-    context.runAt(
-        sendTime,
-        () -> {
-          tracer.recordDue();
-          Futures.observe(context.loop(), firstRead, _ -> sign(attempt), _ -> {});
-          if (context.obeysBackpressure() && !firstRead.isDone()) {
-            context.runAt(sendTime + BACKPRESSURE_TIMEOUT.toNanos(), () -> leaveIfUnread(attempt));
-          }
-        });
+    context
+        .loop()
+        .runAt(
+            sendTime,
+            () -> {
+              tracer.recordDue();
+              Futures.observe(context.loop(), firstRead, _ -> sign(attempt), _ -> {});
+              if (context.obeysBackpressure() && !firstRead.isDone()) {
+                context
+                    .loop()
+                    .runAt(sendTime + BACKPRESSURE_TIMEOUT.toNanos(), () -> leaveIfUnread(attempt));
+              }
+            });
   }
 
   private void leaveIfUnread(Attempt attempt) {

@@ -43,18 +43,8 @@ record VisitContext(
   /** Runs {@code connect} {@link WalletVisits#LEAD_TIME} before {@code sendTime}. */
   void scheduleStart(long sendTime, Runnable connect) {
     long startTime = sendTime - WalletVisits.LEAD_TIME.toNanos();
-    runAt(
+    loop.runAt(
         Math.ceilDiv(startTime, START_TICK_NANOS) * START_TICK_NANOS,
         () -> loop.executeWhenIdle(connect));
-  }
-
-  /** Runs {@code task} at {@code time}, or inside this call if that has passed. */
-  void runAt(long time, Runnable task) {
-    long delayNanos = time - loop.nanoTime();
-    if (delayNanos > 0) {
-      loop.schedule(Duration.ofNanos(delayNanos), task);
-    } else {
-      task.run();
-    }
   }
 }

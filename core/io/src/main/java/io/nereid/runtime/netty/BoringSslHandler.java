@@ -2,14 +2,11 @@ package io.nereid.runtime.netty;
 
 import io.nereid.protocol.codec.Bytes;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
-import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.internal.tcnative.Buffer;
 import io.netty.internal.tcnative.SSL;
@@ -23,18 +20,16 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The server's end of a TLS 1.3 connection. It calls BoringSSL without the {@code SSLEngine}
- * emulation below Netty's {@code SslHandler} (journal/gateways.md).
+ * The record layer of a TLS connection. It calls BoringSSL without the {@code SSLEngine} emulation
+ * below Netty's {@code SslHandler} (journal/gateways.md).
  *
  * <p>Native code gets only the addresses of the thread's two scratch buffers. Any call into the
- * pipeline can reuse those, or free {@link #ssl}. The task that answers the ClientHello may run on
- * a worker, and owns the native connection until it ends.
+ * pipeline can reuse those, or free {@link #ssl}.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class BoringSslHandler extends ChannelDuplexHandler {
+abstract class BoringSslHandler extends ChannelDuplexHandler {
   private static final int MAX_RECORD_PLAINTEXT_BYTES = 16 << 10;
 
   /** Holds what BoringSSL writes during a read. A longer handshake message passes in parts. */
@@ -42,13 +37,7 @@ final class BoringSslHandler extends ChannelDuplexHandler {
 
   private static final int CLOSE_TIMEOUT_SECONDS = 3;
 
-  /** Far above any ClientHello. A client has nothing else to send before the server's answer. */
-  private static final int MAX_HELD_BYTES = 64 << 10;
-
-  private static final int RECORD_HEADER_BYTES = 5;
-  private static final int ENCRYPTED_RECORD_TYPE = 23;
-
-  private static final FastThreadLocal<Scratch> SCRATCH =
+  static final FastThreadLocal<Scratch> SCRATCH =
       new FastThreadLocal<>() {
         @Override
         protected Scratch initialValue() {
@@ -56,7 +45,7 @@ final class BoringSslHandler extends ChannelDuplexHandler {
         }
       };
 
-  private static final class Scratch {
+  static final class Scratch {
     final ByteBuffer input = ByteBuffer.allocateDirect(MAX_RECORD_PLAINTEXT_BYTES);
 
     /** Holds a full record, and the session tickets that precede the first one. */
@@ -80,39 +69,41 @@ final class BoringSslHandler extends ChannelDuplexHandler {
    *
    * @param output handshake messages, or an alert
    * @param status an {@code SSL_ERROR} constant
+   * @param errorNumber the reason, if {@code status} ends the connection
    */
-  private record Decrypted(List<byte[]> records, Bytes output, int status) {}
+  record Decrypted(List<byte[]> records, Bytes output, int status, int errorNumber) {}
 
-  private final BoringSslContext tlsContext;
-  private final ServerTlsContext.Offloader offloader;
-  private final Runnable onHttp2;
-  private final Scratch scratch = SCRATCH.get();
+  final Scratch scratch = SCRATCH.get();
   private final Deque<ByteBuf> unencrypted = new ArrayDeque<>(4);
   private final Deque<ChannelPromise> promises = new ArrayDeque<>(0);
   private long unencryptedBytes;
 
   /** The native connection, or 0 after it is freed. It owns {@link #bio}. */
-  private long ssl;
+  long ssl;
 
-  private long bio;
+  long bio;
   private boolean isEstablished;
-  private boolean hasIdentity;
-  private boolean hasAnsweredHello;
 
-  /** Non-null while an offloaded task has {@link #ssl}: the input that has arrived since. */
-  private @Nullable ByteBuf heldInput;
+  /** Returns the address of a new native connection, which this handler frees. */
+  abstract long createConnection();
 
-  /** Must be called on the connection's event loop. */
-  BoringSslHandler(
-      BoringSslContext tlsContext, ServerTlsContext.Offloader offloader, Runnable onHttp2) {
-    this.tlsContext = tlsContext;
-    this.offloader = offloader;
-    this.onHttp2 = onHttp2;
+  /** Passes {@code ciphertext} to {@link #decrypt}, and the result to {@link #forward}. */
+  abstract void readInput(ChannelHandlerContext context, ByteBuf ciphertext);
+
+  /** Precedes the first plaintext. What it writes shares a packet with the handshake's end. */
+  abstract void onEstablished();
+
+  /** Precedes the close after an alert, an invalid record or a rejected certificate. */
+  void onError(ChannelHandlerContext context, int errorNumber) {}
+
+  /** Returns true while another thread has {@link #ssl}, and so must free it. */
+  boolean isOffloaded() {
+    return false;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    ssl = tlsContext.createConnection();
+    ssl = createConnection();
     bio = SSL.bioNewByteBuffer(ssl, HANDSHAKE_BUFFER_BYTES);
   }
 
@@ -125,78 +116,24 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf ciphertext = (ByteBuf) message;
     try {
-      if (ssl == 0) {
-        return;
-      } else if (hasAnsweredHello) {
-        forward(context, decrypt(ssl, bio, scratch, ciphertext));
-      } else if (heldInput == null) {
-        offloadHello(context, ByteBufUtil.getBytes(ciphertext));
-      } else if (heldInput.readableBytes() + ciphertext.readableBytes() <= MAX_HELD_BYTES) {
-        heldInput.writeBytes(ciphertext);
-      } else {
-        abort(context);
+      if (ssl != 0) {
+        readInput(context, ciphertext);
       }
     } finally {
       ciphertext.release();
     }
   }
 
-  private void offloadHello(ChannelHandlerContext context, byte[] input) {
-    long ownedSsl = ssl;
-    long ownedBio = bio;
-    ByteBuf held = Unpooled.buffer(0);
-    heldInput = held;
-    boolean needsIdentity = !hasIdentity;
-    hasIdentity = true;
-    Channel channel = context.channel();
-    offloader.offload(
-        () -> {
-          // A client that has tried two gateways resets the slower connection.
-          boolean isAwaited = channel.isOpen();
-          if (needsIdentity && isAwaited) {
-            tlsContext.setIdentity(ownedSsl);
-          }
-          ByteBuf hello = isAwaited ? Unpooled.wrappedBuffer(input) : Unpooled.EMPTY_BUFFER;
-          Decrypted result = decrypt(ownedSsl, ownedBio, SCRATCH.get(), hello);
-          return () -> {
-            heldInput = null;
-            if (ssl == 0) {
-              SSL.freeSSL(ownedSsl);
-            } else {
-              hasAnsweredHello = containsEncryptedRecord(result.output.array());
-              forward(context, result);
-            }
-            if (held.isReadable()) {
-              channelRead(context, held);
-            } else {
-              held.release();
-            }
-          };
-        });
-  }
-
-  /** A HelloRetryRequest has none, and the costly step then follows the second ClientHello. */
-  private static boolean containsEncryptedRecord(byte[] output) {
-    ByteBuffer records = ByteBuffer.wrap(output);
-    for (int offset = 0;
-        offset + RECORD_HEADER_BYTES <= output.length;
-        offset += RECORD_HEADER_BYTES + records.getChar(offset + 3)) {
-      if (output[offset] == ENCRYPTED_RECORD_TYPE) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void forward(ChannelHandlerContext context, Decrypted result) {
+  final void forward(ChannelHandlerContext context, Decrypted result) {
     if (result.output.size() > 0) {
-      context.writeAndFlush(Unpooled.wrappedBuffer(result.output.array()), context.voidPromise());
+      context.write(Unpooled.wrappedBuffer(result.output.array()), context.voidPromise());
     }
-    if (!isEstablished && hasAnsweredHello && ssl != 0 && SSL.isInInit(ssl) == 0) {
+    if (!isEstablished && ssl != 0 && SSL.isInInit(ssl) == 0) {
       isEstablished = true;
-      if (ApplicationProtocolNames.HTTP_2.equals(SSL.getAlpnSelected(ssl))) {
-        onHttp2.run();
-      }
+      onEstablished();
+    }
+    if (result.output.size() > 0) {
+      context.flush();
     }
     for (byte[] record : result.records) {
       context.fireChannelRead(Unpooled.wrappedBuffer(record));
@@ -205,6 +142,7 @@ final class BoringSslHandler extends ChannelDuplexHandler {
       // In TLS 1.3 this closes one direction, so a request may still await its response.
       context.fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
     } else if (isFinal(result.status)) {
+      onError(context, result.errorNumber);
       abort(context);
     }
   }
@@ -214,12 +152,17 @@ final class BoringSslHandler extends ChannelDuplexHandler {
   }
 
   /** Consumes {@code ciphertext}, unless it is invalid. BoringSSL keeps an incomplete record. */
-  private static Decrypted decrypt(long ssl, long bio, Scratch scratch, ByteBuf ciphertext) {
+  static Decrypted decrypt(long ssl, long bio, Scratch scratch, ByteBuf ciphertext) {
     List<byte[]> records = new ArrayList<>(1);
     byte[] output = Bytes.EMPTY.array();
-    int status = SSL.SSL_ERROR_WANT_READ;
-    while (status == SSL.SSL_ERROR_WANT_WRITE || (ciphertext.isReadable() && !isFinal(status))) {
+    int status;
+    int errorNumber = 0;
+    do {
       status = decryptRecords(ssl, bio, scratch, ciphertext, records);
+      if (isFinal(status)) {
+        errorNumber = SSL.getLastErrorNumber();
+        SSL.clearError();
+      }
       if (SSL.bioLengthNonApplication(bio) > 0) {
         scratch.startOutput(bio);
         SSL.bioFlushByteBuffer(bio);
@@ -228,8 +171,8 @@ final class BoringSslHandler extends ChannelDuplexHandler {
         output = Arrays.copyOf(output, offset + part.remaining());
         part.get(output, offset, part.remaining());
       }
-    }
-    return new Decrypted(records, new Bytes(output), status);
+    } while (status == SSL.SSL_ERROR_WANT_WRITE || (ciphertext.isReadable() && !isFinal(status)));
+    return new Decrypted(records, new Bytes(output), status, errorNumber);
   }
 
   /** Consumes a prefix of {@code ciphertext}, and returns an {@code SSL_ERROR} constant. */
@@ -245,9 +188,6 @@ final class BoringSslHandler extends ChannelDuplexHandler {
       records.add(record);
     }
     int status = SSL.getError(ssl, count);
-    if (isFinal(status)) {
-      SSL.clearError();
-    }
     ciphertext.skipBytes(length - SSL.bioLengthByteBuffer(bio));
     return status;
   }
@@ -293,9 +233,9 @@ final class BoringSslHandler extends ChannelDuplexHandler {
           context
               .executor()
               .schedule(() -> context.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      flushed.addListener(_ -> timer.cancel(false));
+      flushed.addListener(unused -> timer.cancel(false));
     }
-    flushed.addListener(_ -> context.close(promise));
+    flushed.addListener(unused -> context.close(promise));
   }
 
   private void encryptPending(ChannelHandlerContext context) {
@@ -340,13 +280,13 @@ final class BoringSslHandler extends ChannelDuplexHandler {
         context.alloc().directBuffer(output.remaining()).writeBytes(output), context.voidPromise());
   }
 
-  private void abort(ChannelHandlerContext context) {
+  final void abort(ChannelHandlerContext context) {
     freeResources();
     context.close();
   }
 
   private void freeResources() {
-    if (ssl != 0 && heldInput == null) {
+    if (ssl != 0 && !isOffloaded()) {
       SSL.freeSSL(ssl);
     }
     ssl = 0;
