@@ -17,6 +17,7 @@ import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
@@ -26,6 +27,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.LedgerBlock;
@@ -72,6 +74,8 @@ class FormatListingTest {
     Stream.of(
             Genesis.class,
             Transfer.class,
+            Split.class,
+            GrantEvidence.class,
             Entry.class,
             Submission.class,
             BatchFormat.IndexedOutcome.class,

@@ -40,6 +40,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.ledger.Claim;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -164,7 +165,13 @@ class JsonSchemaTest {
     if (type == SignedTransfer.class) {
       properties.putAll(
           createObject(
-              "terms", describeType(Transfer.class), "signature", describeType(Signature.class)));
+              "terms",
+              describeType(Transfer.class),
+              "signature",
+              describeType(Signature.class),
+              "grants",
+              describeType(GrantChain.class)));
+      optional.add("grants");
     } else {
       for (RecordComponent component : type.getRecordComponents()) {
         properties.put(

@@ -10,7 +10,6 @@ import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.ledger.DepositOrder;
 import java.io.IOException;
@@ -46,7 +45,7 @@ class TestVectorsTest {
     vectors.put("sender_seed", scenario.alice.getSeed());
     vectors.put("recipient_seed", scenario.bob.getSeed());
     vectors.put("submission", new Submission(scenario.transfer, scenario.opening));
-    vectors.put("transfer_message", new Bytes(Domain.TRANSFER.encode(scenario.transfer.terms())));
+    vectors.put("transfer_message", new Bytes(scenario.transfer.terms().encodeMessage()));
     vectors.put("transfer_id", scenario.transfer.id());
     vectors.put("receipt", scenario.receipt);
     vectors.put("receipt_bytes", new Bytes(Codec.of(Receipt.class).encode(scenario.receipt)));

@@ -17,6 +17,7 @@ import io.nereid.runtime.disk.RecordLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ final class TransferStore {
   /** Exactly one component is present. */
   record Entry(@Nullable IncomingTransfer transfer, @Nullable Receipt receipt) {}
 
-  private static final Codec<Entry> CODEC = Codec.of(Entry.class).withVersion(1);
+  private static final Codec<Entry> CODEC =
+      Codec.of(Entry.class).withVersion(2, Map.of(1, TransferEntryV1::read));
 
   private final RecordLog log;
   private final RowTable positionsById;

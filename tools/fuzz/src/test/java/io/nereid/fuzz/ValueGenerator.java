@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.runtime.net.NodeId;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -50,8 +51,11 @@ record ValueGenerator(RandomGenerator random) {
     } else if (named == Signature.class) {
       return new Signature(generateBytes(Signature.BYTES));
     } else if (named == SignedTransfer.class) {
+      Transfer terms = (Transfer) generateValue(Transfer.class);
       return new SignedTransfer(
-          (Transfer) generateValue(Transfer.class), (Signature) generateValue(Signature.class));
+          terms,
+          (Signature) generateValue(Signature.class),
+          terms.grantId() == null ? null : (GrantChain) generateValue(GrantChain.class));
     } else if (named == HistoryOperations.PageRead.class) {
       // Its two channels must be equal, which chance would never achieve.
       var history =

@@ -1,5 +1,6 @@
 package io.nereid.protocol.api;
 
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
@@ -109,6 +110,7 @@ public final class CompactPage<P> {
     }
 
     private void copyDebit() {
+      boolean isExtended = Transfer.isExtendedAt(in);
       copyBytes(2); // The transfer's tag and version.
       shareHash(); // network_id
       copyAddress();
@@ -118,9 +120,27 @@ public final class CompactPage<P> {
       shareHash(); // next_state_hash
       copyInteger(Long.BYTES); // expires_at
       copyBytes(copyInteger(Integer.BYTES)); // reference
+      boolean hasGrants = isExtended && copyExtension();
       copyBytes(Signature.BYTES);
+      if (hasGrants) {
+        int length = copyInteger(Integer.BYTES);
+        shareValue(length, () -> copyBytes(length));
+      }
       copyInteger(Long.BYTES); // link_sequence
       copyInclusion();
+    }
+
+    /** Returns whether {@code grant_id} is present. */
+    private boolean copyExtension() {
+      boolean hasGrantId = copyPresence();
+      if (hasGrantId) {
+        shareHash();
+      }
+      if (copyPresence()) {
+        copyIntegers(2, Integer.BYTES); // index, count
+        shareHash();
+      }
+      return hasGrantId;
     }
 
     private void copyTotalsAndSalt() {

@@ -18,7 +18,17 @@ public enum ErrorCode {
   UNAVAILABLE(503, false),
   TRANSFER_REFUSED(409, true),
   /** An error with this code has a known outcome only for an expiring order. */
-  CLAIM_REJECTED(422, false);
+  CLAIM_REJECTED(422, false),
+  /** The zone has not logged the transfer's grant, and still may. */
+  UNKNOWN_GRANT(404, false),
+  /** The grant was revoked, has expired or is used up, or another has its number. */
+  GRANT_ENDED(410, true),
+  /** Another transfer has the sequence. A grantee gets this in place of the winner. */
+  SEQUENCE_TAKEN(409, true),
+  /** A grant, its revocation or a policy order was not logged, and changed nothing. */
+  ORDER_REJECTED(422, false),
+  /** The network has not enabled the request's form. */
+  NOT_ENABLED(403, false);
 
   private final int httpStatus;
   private final boolean outcomeKnown;

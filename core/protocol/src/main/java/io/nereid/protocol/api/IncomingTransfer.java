@@ -1,7 +1,6 @@
 package io.nereid.protocol.api;
 
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
@@ -21,6 +20,6 @@ public record IncomingTransfer(Transfer terms, long signedAt) {
   }
 
   public Hash computeId() {
-    return Domain.TRANSFER.hash(terms);
+    return terms.computeId();
   }
 }

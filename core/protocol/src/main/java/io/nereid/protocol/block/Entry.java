@@ -9,10 +9,15 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.Multiproof;
 import io.nereid.protocol.merkle.SumNode;
+import org.jspecify.annotations.Nullable;
 
 /** One change to a zone's state. Replaying a zone's entries in order reproduces its state. */
 public sealed interface Entry {
@@ -105,4 +110,28 @@ public sealed interface Entry {
   /** Ends a delegate's reads. It changes no state: the watchtowers' index is its only record. */
   @Variant(17)
   record DelegateRevoked(Revocation revocation) implements Entry {}
+
+  /** Adds a grant. For a grant that the channel has, it only renews the proof. */
+  @Variant(18)
+  record Granted(GrantChain grants) implements Entry {}
+
+  /**
+   * Ends a grant, or uses up its number.
+   *
+   * @param device the key of an ended device, whose reads end as with {@link DelegateRevoked}
+   */
+  @Variant(19)
+  record GrantRevoked(GrantRevocation revocation, @Nullable PublicKey device) implements Entry {
+    /** Returns the terms of the revocation of reads that this entry implies, if any. */
+    public Revocation.@Nullable Terms toRevocationTerms() {
+      GrantRevocation.Terms terms = revocation.terms();
+      return device == null
+          ? null
+          : new Revocation.Terms(terms.networkId(), terms.channel(), device);
+    }
+  }
+
+  /** Replaces a channel's policy, and opens the channel. */
+  @Variant(20)
+  record PolicySet(PolicyOrder order) implements Entry {}
 }

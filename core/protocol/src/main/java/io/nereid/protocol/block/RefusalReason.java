@@ -16,5 +16,15 @@ public enum RefusalReason {
   NET_DEBIT_CAP,
   BELOW_MINIMUM_WITHDRAWAL,
   /** The recipient has no channel, and its zone has reached its channel limit. */
-  CHANNEL_LIMIT
+  CHANNEL_LIMIT,
+  /**
+   * The block's time is outside the validity of the transfer's grant, or of that grant's device.
+   */
+  GRANT_INACTIVE,
+  /** The amount exceeds the rest of the period's limit of the grant, or of its device. */
+  GRANT_LIMIT,
+  /** A compliance order has frozen the channel's debits. */
+  CHANNEL_FROZEN,
+  /** The amount exceeds a limit that a compliance order has set. */
+  POLICY_LIMIT
 }

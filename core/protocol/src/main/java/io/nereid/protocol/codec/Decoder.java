@@ -35,6 +35,13 @@ public final class Decoder {
     return readByte() << 8 | readByte();
   }
 
+  /** Returns the next two bytes without consuming them. */
+  public int peekShort() {
+    int value = readShort();
+    position -= Short.BYTES;
+    return value;
+  }
+
   public int readInt() {
     return (int) Encoder.INT.get(buffer, skip(Integer.BYTES));
   }

@@ -18,8 +18,10 @@ import java.util.function.Consumer;
  */
 public enum Domain {
   GENESIS(0x01, 1),
-  TRANSFER(0x02, 1),
+  TRANSFER_V1(0x02, 1),
+  TRANSFER_V2(0x02, 2),
   STATE(0x03, 1),
+  STATE_V2(0x03, 2),
   INITIAL_STATE(0x04, 1),
   CREDIT_STATE(0x05, 1),
   INITIAL_CREDIT_STATE(0x06, 1),
@@ -27,6 +29,10 @@ public enum Domain {
   ADDRESS_CHECKSUM(0x08, 1),
   HOME_KEY(0x09, 1),
   CANCELLATION(0x0a, 1),
+  SPLIT(0x0b, 1),
+  GRANT(0x0c, 1),
+  GRANT_REVOCATION(0x0d, 1),
+  POLICY_ORDER(0x0e, 1),
   BLOCK_HEADER(0x10, 1),
   BOOKS(0x11, 1),
   DEBIT_LEAF(0x12, 1),
@@ -38,10 +44,12 @@ public enum Domain {
   TITLE_NODE(0x18, 1),
   PRIVATE_TITLE_NODE(0x18, 2),
   ZONE_STATE(0x68, 1),
+  ZONE_STATE_V2(0x68, 2),
   CHANNEL_ROW(0x69, 1),
   REFUSAL_ROW(0x6a, 1),
   REPLICA_STATE(0x6b, 1),
   LATTICE_SUM(0x6c, 1),
+  GRANT_ROW(0x6d, 1),
   LEDGER_HEADER(0x20, 1),
   LEDGER_SUMMARY(0x21, 1),
   LEDGER_EVENTS(0x22, 1),
@@ -121,6 +129,11 @@ public enum Domain {
               + " and "
               + version);
     }
+  }
+
+  /** Returns whether this domain's tag and version are next in {@code in}. It consumes nothing. */
+  public boolean isPrefixAt(Decoder in) {
+    return in.peekShort() == (tag << 8 | version);
   }
 
   /** Appends this domain's tag and version to {@code out}. */

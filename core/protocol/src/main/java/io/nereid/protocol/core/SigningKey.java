@@ -1,6 +1,7 @@
 package io.nereid.protocol.core;
 
 import io.nereid.crypto.Ed25519Signer;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ public final class SigningKey {
 
   public Signature sign(Domain domain, Record message) {
     return new Signature(new Bytes(signer.sign(domain.encode(message))));
+  }
+
+  /** A transfer's fields choose its domain, and its encoding includes it. */
+  public Signature signTransfer(Transfer terms) {
+    return new Signature(new Bytes(signer.sign(terms.encodeMessage())));
   }
 
   @Override

@@ -16,6 +16,8 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.merkle.SumNode;
 import java.util.HashSet;
@@ -154,6 +156,19 @@ public final class EvidenceVerifier {
       throw new VerificationException(
           "transfer " + winner.transfer().id() + " does not conflict with " + loser.id());
     }
+  }
+
+  /** Verifies that the owner authorized a grant, and that its zone logged it. */
+  public void verifyGrant(GrantEvidence evidence) {
+    GrantChain grants = evidence.grants();
+    registry.requireNetwork(grants.terms().networkId());
+    grants.requireConsistent();
+    verifyInclusion(
+        evidence.inclusion(), grants.terms().channel(), new Entry.Granted(grants).computeLeaf());
+    VerificationException.require(
+        SignatureBatch.verifyGroups(List.of(grants), GrantChain::addTo)[0],
+        "grant %s has an invalid signature",
+        grants.terms().computeId());
   }
 
   public void verifyState(StateEvidence state) {

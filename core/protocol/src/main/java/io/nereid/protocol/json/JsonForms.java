@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.channel.TransferV1;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
@@ -109,19 +110,23 @@ final class JsonForms {
     }
   }
 
-  /** The encoding of a {@link SignedTransfer}, after its domain's prefix. */
-  private record SignedTransferFields(Transfer terms, Signature signature) {}
+  /** The encoding of a plain {@link SignedTransfer}, after its domain's prefix. */
+  private record SignedTransferFields(TransferV1 terms, Signature signature) {}
 
   private record SignedTransferForm(JsonForm fields) implements JsonForm {
     @Override
     public void writeJson(Decoder in, Encoder out) {
-      Domain.TRANSFER.readPrefix(in);
-      fields.writeJson(in, out);
+      if (Transfer.isExtendedAt(in)) {
+        out.writeRaw(Json.encode(SignedTransfer.read(in)));
+      } else {
+        Domain.TRANSFER_V1.readPrefix(in);
+        fields.writeJson(in, out);
+      }
     }
 
     @Override
     public boolean readJson(JsonInput in, Encoder out) {
-      return fields.readJson(in, Domain.TRANSFER.writePrefix(out));
+      return fields.readJson(in, Domain.TRANSFER_V1.writePrefix(out));
     }
   }
 

@@ -18,7 +18,12 @@ public enum AbandonReason {
   INVOICE_EXPIRED("the invoice has expired"),
   REFUND_EXCEEDS_PAYMENT("the refunds would exceed the payment"),
   RECIPIENT_ZONE_SEALED("the recipient's zone is sealed for good; ask for another address"),
-  OTHER_CHANNEL_OPEN("the key pays from its channel in another zone, until that one has an exit");
+  OTHER_CHANNEL_OPEN("the key pays from its channel in another zone, until that one has an exit"),
+  GRANT_INACTIVE("the grant is not valid at this time"),
+  GRANT_LIMIT("the amount exceeds a limit of the grant"),
+  CHANNEL_FROZEN("the operator has frozen the channel's debits"),
+  POLICY_LIMIT("the amount exceeds a limit that the operator has set for the channel"),
+  GRANT_ENDED("the grant has ended");
 
   private final String description;
 
@@ -37,6 +42,10 @@ public enum AbandonReason {
       case NET_DEBIT_CAP -> NET_DEBIT_CAP;
       case BELOW_MINIMUM_WITHDRAWAL -> BELOW_MINIMUM_WITHDRAWAL;
       case CHANNEL_LIMIT -> CHANNEL_LIMIT;
+      case GRANT_INACTIVE -> GRANT_INACTIVE;
+      case GRANT_LIMIT -> GRANT_LIMIT;
+      case CHANNEL_FROZEN -> CHANNEL_FROZEN;
+      case POLICY_LIMIT -> POLICY_LIMIT;
     };
   }
 

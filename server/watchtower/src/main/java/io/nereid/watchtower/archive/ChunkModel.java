@@ -34,6 +34,10 @@ final class ChunkModel {
   static final int ARRIVAL_TAG = 4;
   static final int CONFIRMATION_TAG = 5;
 
+  // For a transfer of version 2.
+  static final int EXTENDED_DEBIT_TAG = 6;
+  static final int EXTENDED_CREDIT_TAG = 7;
+
   /** The last known elements of a channel's two chains. */
   static final class Channel {
     final int index;

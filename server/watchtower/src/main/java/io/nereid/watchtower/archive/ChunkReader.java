@@ -4,6 +4,8 @@ import static io.nereid.watchtower.archive.ChunkModel.ARRIVAL_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.CONFIRMATION_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.CREDIT_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.DEBIT_TAG;
+import static io.nereid.watchtower.archive.ChunkModel.EXTENDED_CREDIT_TAG;
+import static io.nereid.watchtower.archive.ChunkModel.EXTENDED_DEBIT_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.OTHER_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.SAME_ZONE_CREDIT_TAG;
 
@@ -29,6 +31,7 @@ import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.protocol.merkle.Multiproof;
 import io.nereid.runtime.net.Network;
@@ -143,63 +146,62 @@ final class ChunkReader {
       return new Entry.Credit(debit.transfer(), 0, readCreditOpening(debit.transfer().terms()));
     }
     return switch (tag) {
-      case DEBIT_TAG -> readDebit();
-      case CREDIT_TAG -> readCredit();
+      case DEBIT_TAG, EXTENDED_DEBIT_TAG -> readDebit(tag == EXTENDED_DEBIT_TAG);
+      case CREDIT_TAG, EXTENDED_CREDIT_TAG -> readCredit(tag == EXTENDED_CREDIT_TAG);
       case ARRIVAL_TAG, CONFIRMATION_TAG -> null;
       case OTHER_TAG -> Codec.of(Entry.class).read(fields);
       default -> throw new MalformedException("entry tag " + tag + " is invalid here");
     };
   }
 
-  private Entry readDebit() {
-    Transfer terms = readTerms();
+  private Entry readDebit(boolean isExtended) {
+    Transfer terms = readTerms(isExtended);
+    GrantChain grants = readGrants(terms);
     Signature signature = Signature.read(random);
     Totals last = Objects.requireNonNull(model.findChannel(terms.sender())).totals;
     StateOpening opening = new StateOpening(readTotals(last, terms.amount(), 0), Hash.read(random));
     return new Entry.Debit(
-        completeTransfer(terms, readHash(terms.computeStateHash(opening)), signature),
+        completeTransfer(terms, grants, readHash(terms.computeStateHash(opening)), signature),
         opening,
         readNumber() + model.predictDebitSequence(terms));
   }
 
-  private Entry readCredit() {
-    Transfer terms = readTerms();
+  private Entry readCredit(boolean isExtended) {
+    Transfer terms = readTerms(isExtended);
+    GrantChain grants = readGrants(terms);
     Signature signature = Signature.read(random);
     return new Entry.Credit(
-        completeTransfer(terms, Hash.read(random), signature),
+        completeTransfer(terms, grants, Hash.read(random), signature),
         readNumber() + model.predictCreditSequence(terms),
         readCreditOpening(terms));
   }
 
-  private Transfer readTerms() {
+  private Transfer readTerms(boolean isExtended) {
     Hash networkId = readHash(model.header.networkId());
     Channel sender = readAddress();
-    return new Transfer(
-        networkId,
-        sender.address,
-        readAddress().address,
-        readNumber(),
-        readNumber() + sender.stateSequence,
-        readHash(sender.stateHash),
-        Hash.ZERO,
-        readNumber() + model.header.time(),
-        new String(fields.readRaw((int) readNumber()), StandardCharsets.UTF_8));
+    Transfer plain =
+        new Transfer(
+            networkId,
+            sender.address,
+            readAddress().address,
+            readNumber(),
+            readNumber() + sender.stateSequence,
+            readHash(sender.stateHash),
+            Hash.ZERO,
+            readNumber() + model.header.time(),
+            new String(fields.readRaw((int) readNumber()), StandardCharsets.UTF_8));
+    return isExtended
+        ? plain.withExtension(Codec.of(Transfer.Extension.class).read(fields))
+        : plain;
+  }
+
+  private @Nullable GrantChain readGrants(Transfer terms) {
+    return terms.grantId() == null ? null : Codec.of(GrantChain.class).read(fields);
   }
 
   private static SignedTransfer completeTransfer(
-      Transfer partial, Hash nextStateHash, Signature signature) {
-    return new SignedTransfer(
-        new Transfer(
-            partial.networkId(),
-            partial.sender(),
-            partial.recipient(),
-            partial.amount(),
-            partial.sequence(),
-            partial.priorStateHash(),
-            nextStateHash,
-            partial.expiresAt(),
-            partial.reference()),
-        signature);
+      Transfer partial, @Nullable GrantChain grants, Hash nextStateHash, Signature signature) {
+    return new SignedTransfer(partial.withNextStateHash(nextStateHash), signature, grants);
   }
 
   private CreditOpening readCreditOpening(Transfer terms) {

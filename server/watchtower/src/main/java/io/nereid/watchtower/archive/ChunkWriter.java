@@ -4,6 +4,8 @@ import static io.nereid.watchtower.archive.ChunkModel.ARRIVAL_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.CONFIRMATION_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.CREDIT_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.DEBIT_TAG;
+import static io.nereid.watchtower.archive.ChunkModel.EXTENDED_CREDIT_TAG;
+import static io.nereid.watchtower.archive.ChunkModel.EXTENDED_DEBIT_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.OTHER_TAG;
 import static io.nereid.watchtower.archive.ChunkModel.SAME_ZONE_CREDIT_TAG;
 
@@ -23,6 +25,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.merkle.Multiproof;
 import io.nereid.watchtower.archive.ChunkModel.Channel;
 import java.nio.charset.StandardCharsets;
@@ -96,7 +99,7 @@ final class ChunkWriter {
     switch (entry) {
       case Entry.Debit(SignedTransfer transfer, StateOpening opening, long linkSequence) -> {
         Transfer terms = transfer.terms();
-        writeNumber(DEBIT_TAG);
+        writeNumber(terms.findExtension() == null ? DEBIT_TAG : EXTENDED_DEBIT_TAG);
         Channel sender = writeTransfer(transfer);
         writeTotals(opening.totals(), sender.totals, terms.amount(), 0);
         opening.salt().writeTo(random);
@@ -109,7 +112,7 @@ final class ChunkWriter {
             && debit.transfer().equals(transfer)) {
           writeNumber(SAME_ZONE_CREDIT_TAG);
         } else {
-          writeNumber(CREDIT_TAG);
+          writeNumber(transfer.terms().findExtension() == null ? CREDIT_TAG : EXTENDED_CREDIT_TAG);
           writeTransfer(transfer);
           transfer.terms().nextStateHash().writeTo(random);
           writeNumber(linkSequence - model.predictCreditSequence(transfer.terms()));
@@ -139,6 +142,14 @@ final class ChunkWriter {
     writeNumber(reference.length);
     fields.writeRaw(reference);
     transfer.signature().writeTo(random);
+    // With the fields, since a grant's payments repeat these bytes.
+    Transfer.Extension extension = terms.findExtension();
+    if (extension != null) {
+      Codec.of(Transfer.Extension.class).write(fields, extension);
+    }
+    if (transfer.grants() != null) {
+      Codec.of(GrantChain.class).write(fields, transfer.grants());
+    }
     return sender;
   }
 

@@ -353,6 +353,10 @@ final class Admission {
     if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
       return createKeyError(recipient);
     }
+    if (terms.findExtension() != null) {
+      return ApiError.of(
+          ErrorCode.NOT_ENABLED, "the zone accepts no transfer with a grant_id or a split");
+    }
     if (!terms.isOpenedBy(submission.opening())) {
       return ApiError.of(
           ErrorCode.MALFORMED,

@@ -81,6 +81,8 @@ final class OutcomeSender implements Link.CreditListener {
       case Decision.Skipped.SEQUENCE_TAKEN -> onSequenceTaken.accept(request);
       case Decision.Skipped.UNKNOWN_CHANNEL -> request.failUnknownChannel(false);
       case Decision.Skipped.UNKNOWN_PRIOR_STATE -> request.failUnknownPriorState();
+      case Decision.Skipped.GRANT_ABSENT ->
+          throw new IllegalStateException("admission took a grant");
       case Decision.Skipped.REFUSAL_TABLE_FULL -> request.fail(Admission.OVERLOADED);
     }
   }

@@ -210,8 +210,7 @@ final class PeerGroup {
       byteCount += (1L + link.queries().size() + link.answers().size()) * ITEM_BYTES;
       if (link.debits() != null) {
         byteCount +=
-            SegmentSizes.estimateDebitBytes(
-                link.debits().proof(), link.debits().transfers().size());
+            SegmentSizes.estimateDebitBytes(link.debits().proof(), link.debits().transfers());
       }
       if (link.credits() != null) {
         byteCount +=

@@ -1,11 +1,12 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.merkle.Multiproof;
+import java.util.List;
 
 /**
  * Keeps a batch below the log's limit of 4 MiB a command: less than {@link #BATCH_BYTES} of
@@ -19,21 +20,24 @@ final class SegmentSizes {
   static final int MAX_SEGMENT_BYTES = 2 * Sequencer.MAX_SUBMISSIONS * 640;
 
   private static final int FIXED_BYTES = 256;
-  private static final int MAX_TRANSFER_BYTES = 264 + Transfer.MAX_REFERENCE_BYTES;
 
   private SegmentSizes() {}
 
   /** Returns an upper bound on the size of the encoding. */
   static long estimateBytes(DebitSegment segment) {
-    return estimateDebitBytes(segment.proof(), segment.transfers().size());
+    return estimateDebitBytes(segment.proof(), segment.transfers());
   }
 
   static long estimateBytes(CreditSegment segment) {
     return estimateCreditBytes(segment.proof(), segment.credits().size());
   }
 
-  static long estimateDebitBytes(Multiproof proof, int transferCount) {
-    return estimateBytes(proof) + (long) transferCount * MAX_TRANSFER_BYTES;
+  static long estimateDebitBytes(Multiproof proof, List<SignedTransfer> transfers) {
+    long byteCount = estimateBytes(proof);
+    for (SignedTransfer transfer : transfers) {
+      byteCount += transfer.countBytes();
+    }
+    return byteCount;
   }
 
   static long estimateCreditBytes(Multiproof proof, int creditCount) {

@@ -188,7 +188,8 @@ final class Sequencer {
             verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests),
-            accepted);
+            accepted,
+            List.of());
     return addProposal(batch, requests);
   }
 

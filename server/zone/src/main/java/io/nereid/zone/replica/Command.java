@@ -1,9 +1,11 @@
 package io.nereid.zone.replica;
 
+import io.nereid.peer.watchtower.ZoneSnapshot;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.zone.state.BatchV1;
+import io.nereid.zone.state.BatchV2;
 import io.nereid.zone.state.ZoneBatch;
 import java.util.List;
 
@@ -20,8 +22,11 @@ sealed interface Command {
   @Variant(2)
   record LoadChunkV1(int index, int count, Bytes chunk) implements Command {}
 
-  /** At most one batch for each zone. */
   @Variant(3)
+  record ExecuteV2(List<BatchV2> batches) implements Command {}
+
+  /** At most one batch for each zone. */
+  @Variant(6)
   record Execute(List<ZoneBatch> batches) implements Command {}
 
   /**

@@ -17,6 +17,7 @@ import io.nereid.zone.leader.BatchLog;
 import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.BatchV1;
+import io.nereid.zone.state.BatchV2;
 import io.nereid.zone.state.ZoneBatch;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.util.ArrayDeque;
@@ -217,6 +218,8 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
       case Command.CompressedExecute(Compressed execute) ->
           applyCommand(EXECUTE.decode(execute.decompress()));
       case Command.LoadChunk chunk -> getZone(chunk.zone()).loadChunk(chunk);
+      case Command.ExecuteV2(List<BatchV2> batches) ->
+          applyCommand(new Command.Execute(batches.stream().map(BatchV2::toZoneBatch).toList()));
       case Command.ExecuteV1(BatchV1 batch) ->
           getZone(firstZone).executeBatch(logGeneration, batch.toBatch());
       case Command.LoadChunkV1(int index, int count, Bytes chunk) ->

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochHeader a ledger header that starts a new epoch
  * @param downLinks the zones to which new transfers are refused
  * @param refusals the submissions that the leader refuses, in ascending order
+ * @param orders take effect before the submissions; only under {@link ExecutionRules#V4}
  */
 public record Batch(
     int rulesVersion,
@@ -36,7 +37,8 @@ public record Batch(
     List<CreditSegment> confirmations,
     List<Submission> submissions,
     List<Refusal> refusals,
-    List<Revocation> revocations) {
+    List<Revocation> revocations,
+    List<GrantOrder> orders) {
   /** Refuses the submission at {@code index}, unless a rule of the state machine decides first. */
   public record Refusal(int index, RefusalReason reason) {}
 
@@ -56,6 +58,7 @@ public record Batch(
         netDebitCap,
         null,
         null,
+        List.of(),
         List.of(),
         List.of(),
         List.of(),

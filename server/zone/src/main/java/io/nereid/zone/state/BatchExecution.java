@@ -27,6 +27,7 @@ final class BatchExecution {
   private final long minimumWithdrawal;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Hash> leaves = new ArrayList<>();
+  private final List<OrderResult> orderResults = new ArrayList<>();
 
   BatchExecution(ZoneState state, Batch batch, long time, long minimumWithdrawal) {
     this.state = state;
@@ -37,6 +38,10 @@ final class BatchExecution {
 
   List<Entry> getEntries() {
     return entries;
+  }
+
+  List<OrderResult> getOrderResults() {
+    return orderResults;
   }
 
   MerkleTree buildTree() {
@@ -54,6 +59,7 @@ final class BatchExecution {
       consumeLedgerUpdate(batch.ledgerUpdate());
     }
     batch.revocations().forEach(revocation -> append(new Entry.DelegateRevoked(revocation)));
+    batch.orders().forEach(this::executeOrder);
     prefetchChannels();
     batch.confirmations().forEach(this::consumeConfirmation);
     batch.arrivals().forEach(this::consumeArrival);
@@ -64,6 +70,14 @@ final class BatchExecution {
       decisions.add(decide(submission, leaderRefusals[decisions.size()]));
     }
     return decisions;
+  }
+
+  private void executeOrder(GrantOrder order) {
+    OrderDecision decision = GrantRules.decideOrder(state, order, time);
+    orderResults.add(new OrderResult(decision, entries.size()));
+    if (decision instanceof OrderDecision.Logged(Entry entry)) {
+      append(entry);
+    }
   }
 
   private void prefetchChannels() {
@@ -142,6 +156,10 @@ final class BatchExecution {
     if (terms.sequence() <= channel.sequence()) {
       return Decision.Skipped.SEQUENCE_TAKEN;
     }
+    ChannelGrants grants = state.getGrants(channel.key());
+    if (terms.grantId() != null && grants.findGrant(terms.grantId()) == null) {
+      return Decision.Skipped.GRANT_ABSENT;
+    }
     RefusalReason earlier = state.findRefusal(submission.transfer().id());
     if (earlier != null || time > terms.expiresAt()) {
       return refuse(submission, earlier != null ? earlier : RefusalReason.EXPIRED);
@@ -151,13 +169,15 @@ final class BatchExecution {
       return Decision.Skipped.UNKNOWN_PRIOR_STATE;
     }
     if (Cancellation.isCancellation(submission.opening())
-        && state.getRules().isAtLeast(ExecutionRules.V4)) {
+        && state.getRules().isAtLeast(ExecutionRules.V4)
+        && !submission.transfer().hasPayeeSigner()) {
       return cancelTransfers(submission);
     }
     RefusalReason reason =
         state.refusals.isCancelled(terms)
             ? RefusalReason.EXPIRED
-            : TransferRules.findRefusal(state, channel, submission, batch, minimumWithdrawal);
+            : TransferRules.findRefusal(
+                state, channel, grants, submission, batch, time, minimumWithdrawal);
     reason = reason != null ? reason : leaderRefusal;
     if (reason == null) {
       return accept(submission);

@@ -36,6 +36,7 @@ public record BatchV1(
         confirmations,
         submissions,
         refusals,
+        List.of(),
         List.of());
   }
 }

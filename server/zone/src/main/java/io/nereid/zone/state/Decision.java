@@ -11,6 +11,8 @@ public sealed interface Decision {
     SEQUENCE_TAKEN,
     UNKNOWN_CHANNEL,
     UNKNOWN_PRIOR_STATE,
+    /** Its grant is not logged, or has ended. */
+    GRANT_ABSENT,
     /** It would be refused, but no more refusals can be remembered. */
     REFUSAL_TABLE_FULL
   }

@@ -21,7 +21,7 @@ public enum ExecutionRules {
   V2,
   /** The digest of the state is collision-resistant. */
   V3,
-  /** An owner can cancel the transfers that are in flight. */
+  /** Cancellations of transfers in flight, grants, policies and splits. */
   V4;
 
   public static final ExecutionRules LATEST = values()[values().length - 1];

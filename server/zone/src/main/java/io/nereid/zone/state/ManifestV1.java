@@ -36,6 +36,7 @@ record ManifestV1(
         titleSeed,
         netDebitCap,
         epochHeader,
-        unreleasedBlockCount);
+        unreleasedBlockCount,
+        0);
   }
 }

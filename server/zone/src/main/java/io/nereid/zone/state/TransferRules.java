@@ -5,6 +5,8 @@ import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.Grant;
 import org.jspecify.annotations.Nullable;
 
 /** Every reason to refuse a transfer. All are decided before the zone signs. */
@@ -18,8 +20,10 @@ final class TransferRules {
   static @Nullable RefusalReason findRefusal(
       ZoneState state,
       Channel channel,
+      ChannelGrants grants,
       Submission submission,
       Batch batch,
+      long time,
       long minimumWithdrawal) {
     Transfer terms = submission.terms();
     Totals next = submission.opening().totals();
@@ -28,6 +32,10 @@ final class TransferRules {
     }
     if (!isSuccessor(channel, terms.amount(), next)) {
       return RefusalReason.INVALID_TOTALS;
+    }
+    RefusalReason reason = findGrantRefusal(channel, grants, terms, time);
+    if (reason != null) {
+      return reason;
     }
     if (next.computeBalance().signum() < 0) {
       return RefusalReason.INSUFFICIENT_FUNDS;
@@ -49,6 +57,40 @@ final class TransferRules {
       return RefusalReason.NET_DEBIT_CAP;
     }
     return null;
+  }
+
+  /** Returns whether the title has {@code amount} beyond what the open holds reserve. */
+  static boolean hasFunds(Channel channel, ChannelGrants grants, long amount, long time) {
+    return !Int128.of(grants.computeHeldTotal(time))
+        .add(amount)
+        .isGreaterThan(channel.computeTitle());
+  }
+
+  /** Applies the channel's policy and holds, and the transfer's grant, which must be logged. */
+  private static @Nullable RefusalReason findGrantRefusal(
+      Channel channel, ChannelGrants grants, Transfer terms, long time) {
+    if (grants.policy() == null && grants.grants().isEmpty()) {
+      return null;
+    }
+    if (grants.isFrozen()) {
+      return RefusalReason.CHANNEL_FROZEN;
+    }
+    boolean isCapture = false;
+    for (ActiveGrant grant : grants.listChargedGrants(terms.grantId())) {
+      if (!grant.isValidAt(time)) {
+        return RefusalReason.GRANT_INACTIVE;
+      }
+      if (!grant.allowsAmount(terms.amount(), time)) {
+        return RefusalReason.GRANT_LIMIT;
+      }
+      isCapture |= grant.terms().kind() == Grant.Kind.HOLD;
+    }
+    if (grants.policy() != null && !grants.policy().allowsAmount(terms.amount(), time)) {
+      return RefusalReason.POLICY_LIMIT;
+    }
+    return isCapture || hasFunds(channel, grants, terms.amount(), time)
+        ? null
+        : RefusalReason.INSUFFICIENT_FUNDS;
   }
 
   /** A state adds exactly its amount, and absorbs any part of what the credit chain holds. */

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,25 +27,35 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneSnapshot implements AutoCloseable {
   private static final Codec<Manifest> MANIFEST =
       Codec.of(Manifest.class)
-          .withVersion(2, Map.of(1, in -> Codec.of(ManifestV1.class).read(in).toManifest()));
+          .withVersion(
+              3,
+              Map.of(
+                  1,
+                  in -> Codec.of(ManifestV1.class).read(in).toManifest(),
+                  2,
+                  in -> Codec.of(ManifestV2.class).read(in).toManifest()));
   private static final Codec<List<Entry.Refusal>> REFUSALS =
       Codec.of(Entry.Refusal.class).toListCodec();
   private static final Codec<StoredBlock> BLOCK = Codec.of(StoredBlock.class);
 
-  /** The first chunk. The refusals, the unreleased blocks and the channel pages follow. */
+  /**
+   * The first chunk. The refusals, the unreleased blocks, the grants and the channel pages follow.
+   */
   record Manifest(
       int rulesVersion,
       ZoneState.Summary summary,
       Hash titleSeed,
       Int128 netDebitCap,
       @Nullable SignedLedgerHeader epochHeader,
-      int unreleasedBlockCount) {}
+      int unreleasedBlockCount,
+      int grantChunkCount) {}
 
   private record StoredBlock(BlockHeader header, List<Entry> entries, Books books) {}
 
   final Manifest manifest;
   final List<Entry.Refusal> refusals;
   final List<Block> unreleasedBlocks;
+  final List<Supplier<byte[]>> grantChunks;
   final List<byte[]> channelPages;
   private final Runnable onClose;
 
@@ -52,11 +63,13 @@ public final class ZoneSnapshot implements AutoCloseable {
       Manifest manifest,
       List<Entry.Refusal> refusals,
       List<Block> unreleasedBlocks,
+      List<Supplier<byte[]>> grantChunks,
       PageSnapshot pages) {
     this(
         manifest,
         refusals,
         unreleasedBlocks,
+        grantChunks,
         createLazyList(pages.getPageCount(), pages::readPage),
         pages::close);
   }
@@ -65,11 +78,13 @@ public final class ZoneSnapshot implements AutoCloseable {
       Manifest manifest,
       List<Entry.Refusal> refusals,
       List<Block> unreleasedBlocks,
+      List<Supplier<byte[]>> grantChunks,
       List<byte[]> channelPages,
       Runnable onClose) {
     this.manifest = manifest;
     this.refusals = refusals;
     this.unreleasedBlocks = unreleasedBlocks;
+    this.grantChunks = grantChunks;
     this.channelPages = channelPages;
     this.onClose = onClose;
   }
@@ -85,7 +100,9 @@ public final class ZoneSnapshot implements AutoCloseable {
             Hash.ZERO,
             bond,
             null,
+            0,
             0),
+        List.of(),
         List.of(),
         List.of(),
         List.of(),
@@ -103,6 +120,11 @@ public final class ZoneSnapshot implements AutoCloseable {
           new Block(
               block.header, block.entries, block.books, ProvenBlock.buildTree(block.entries)));
     }
+    List<Supplier<byte[]>> grantChunks = new ArrayList<>();
+    for (int i = 0; i < manifest.grantChunkCount; i++) {
+      byte[] chunk = chunks.next();
+      grantChunks.add(() -> chunk);
+    }
     List<byte[]> pages = new ArrayList<>();
     chunks.forEachRemaining(
         page ->
@@ -111,7 +133,7 @@ public final class ZoneSnapshot implements AutoCloseable {
                     page, ChannelTable.ROWS_PER_PAGE * Channel.ROW_BYTES, "channel page")));
     int pageCount = Math.ceilDiv(manifest.summary.channelCount(), ChannelTable.ROWS_PER_PAGE);
     Ranges.require("channel page count", pages.size(), pageCount, pageCount);
-    return new ZoneSnapshot(manifest, refusals, blocks, pages, () -> {});
+    return new ZoneSnapshot(manifest, refusals, blocks, grantChunks, pages, () -> {});
   }
 
   public long getHeight() {
@@ -120,7 +142,8 @@ public final class ZoneSnapshot implements AutoCloseable {
 
   /** Returns a view that encodes a chunk each time that it is read, on any thread. */
   public List<byte[]> toChunks() {
-    return createLazyList(2 + unreleasedBlocks.size() + channelPages.size(), this::encodeChunk);
+    return createLazyList(
+        2 + unreleasedBlocks.size() + grantChunks.size() + channelPages.size(), this::encodeChunk);
   }
 
   /** No chunk may be read afterwards. */
@@ -134,8 +157,11 @@ public final class ZoneSnapshot implements AutoCloseable {
     if (blockIndex < 0) {
       return index == 0 ? MANIFEST.encode(manifest) : REFUSALS.encode(refusals);
     }
-    if (blockIndex >= unreleasedBlocks.size()) {
-      return channelPages.get(blockIndex - unreleasedBlocks.size());
+    int grantIndex = blockIndex - unreleasedBlocks.size();
+    if (grantIndex >= 0) {
+      return grantIndex < grantChunks.size()
+          ? grantChunks.get(grantIndex).get()
+          : channelPages.get(grantIndex - grantChunks.size());
     }
     Block block = unreleasedBlocks.get(blockIndex);
     return BLOCK.encode(new StoredBlock(block.header(), block.entries(), block.books()));

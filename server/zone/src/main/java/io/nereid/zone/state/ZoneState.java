@@ -15,10 +15,14 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.CreditSegment;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.ledger.LedgerEvent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +61,7 @@ public final class ZoneState {
     }
   }
 
-  /** All of the state but the channels and refusals. */
+  /** All of the state but the channels, refusals and grants. */
   record Summary(
       ChainHead head,
       long entryCount,
@@ -73,6 +77,9 @@ public final class ZoneState {
 
   private record FingerprintInput(ChainHead head, long entryCount, Hash channels, Hash refusals) {}
 
+  /** From {@link ExecutionRules#V4} on, extends either of the above. */
+  private record GrantsDigestInput(Hash state, Hash grants) {}
+
   private final Hash networkId;
   private final int zone;
   private final BooksAccumulator books;
@@ -83,6 +90,7 @@ public final class ZoneState {
   private final OutflowWindow outflowWindow;
   final ChannelTable channels;
   final RefusalTable refusals = new RefusalTable();
+  final GrantTable grants = new GrantTable();
   final TitleTree titles;
 
   /** The last channel read or stored. A payment reads each channel to decide, then to apply. */
@@ -90,6 +98,10 @@ public final class ZoneState {
 
   private ExecutionRules rules;
   private ChainHead head;
+
+  /** The time of the block whose entries are being applied. */
+  private long blockTime;
+
   private long entryCount;
   private long debitCount;
 
@@ -144,12 +156,16 @@ public final class ZoneState {
    * hash covers the books, and the rest of the summary as of the last checkpoint.
    */
   Hash computeFingerprint() {
-    return Domain.ZONE_STATE.hash(
-        new FingerprintInput(
-            head,
-            entryCount,
-            channels.getDigest(ExecutionRules.V2),
-            refusals.getDigest(ExecutionRules.V2)));
+    Hash fingerprint =
+        Domain.ZONE_STATE.hash(
+            new FingerprintInput(
+                head,
+                entryCount,
+                channels.getDigest(ExecutionRules.V2),
+                refusals.getDigest(ExecutionRules.V2)));
+    return rules.isAtLeast(ExecutionRules.V4)
+        ? addGrants(fingerprint, ExecutionRules.V2)
+        : fingerprint;
   }
 
   /** Returns the entry that signs this state, and continues under {@code nextRules}. */
@@ -159,14 +175,20 @@ public final class ZoneState {
 
   private Hash computeDigest(ExecutionRules digestRules) {
 
-    return Domain.ZONE_STATE.hash(
-        new DigestInput(
-            networkId,
-            zone,
-            digestRules.getVersion(),
-            toSummary(head.withLedgerHeight(0)),
-            channels.getDigest(digestRules),
-            refusals.getDigest(digestRules)));
+    Hash digest =
+        Domain.ZONE_STATE.hash(
+            new DigestInput(
+                networkId,
+                zone,
+                digestRules.getVersion(),
+                toSummary(head.withLedgerHeight(0)),
+                channels.getDigest(digestRules),
+                refusals.getDigest(digestRules)));
+    return digestRules.isAtLeast(ExecutionRules.V4) ? addGrants(digest, digestRules) : digest;
+  }
+
+  private Hash addGrants(Hash digest, ExecutionRules digestRules) {
+    return Domain.ZONE_STATE_V2.hash(new GrantsDigestInput(digest, grants.getDigest(digestRules)));
   }
 
   private Summary toSummary(ChainHead summaryHead) {
@@ -268,6 +290,15 @@ public final class ZoneState {
     return channel != null ? channel : Channel.createEmpty(networkId, address);
   }
 
+  public ChannelGrants getGrants(PublicKey owner) {
+    return grants.isEmpty() ? ChannelGrants.EMPTY : grants.get(channels.findRow(owner));
+  }
+
+  /** Sets the time of the blocks that the next entries belong to. */
+  void setBlockTime(long time) {
+    blockTime = time;
+  }
+
   public @Nullable RefusalReason findRefusal(Hash transferId) {
     Entry.Refusal refusal = refusals.find(transferId);
     return refusal == null ? null : refusal.reason();
@@ -289,6 +320,14 @@ public final class ZoneState {
       }
       case Entry.LedgerNotice(LedgerEvent event) -> applyLedgerEvent(event);
       case Entry.StateDigest digest -> applyDigest(digest);
+      case Entry.Granted(GrantChain chain) ->
+          updateGrants(chain.terms().channel(), it -> it.withGrant(chain.terms(), blockTime));
+      case Entry.GrantRevoked(GrantRevocation revocation, _) ->
+          updateGrants(revocation.terms().channel(), it -> it.withRevocation(revocation.terms()));
+      case Entry.PolicySet(PolicyOrder order) -> {
+        storeChannel(getChannel(order.terms().channel()));
+        updateGrants(order.terms().channel(), it -> it.withPolicy(order.terms()));
+      }
       case Entry.Arrival _, Entry.Checkpoint _, Entry.DelegateRevoked _ -> {}
     }
     books.apply(entry);
@@ -310,6 +349,7 @@ public final class ZoneState {
         new ChainHead(
             header.height(), header.computeHash(), header.time(), epoch, header.ledgerHeight());
     refusals.removeExpired(header.time());
+    grants.removeExpired(header.time());
     outflowWindow.recordBlock(header.height(), books.getNetOutflow());
   }
 
@@ -329,6 +369,9 @@ public final class ZoneState {
     requireInvariant(
         terms.priorStateHash().equals(channel.stateHash()), "debit forks the state chain", terms);
     storeChannel(channel.withState(terms, debit.opening().totals()));
+    if (!grants.isEmpty()) {
+      updateGrants(terms.sender(), it -> it.withDebit(terms, blockTime));
+    }
     debitCount++;
   }
 
@@ -353,16 +396,25 @@ public final class ZoneState {
 
   private void applyLedgerEvent(LedgerEvent event) {
     switch (event) {
-      case LedgerEvent.ExitUpdated exit ->
-          storeChannel(getChannel(exit.channel()).withExit(Int128.ZERO));
-      case LedgerEvent.ExitPaid paid ->
-          storeChannel(getChannel(paid.channel()).withExit(paid.amount()));
+      case LedgerEvent.ExitUpdated exit -> applyExit(exit.channel(), Int128.ZERO);
+      case LedgerEvent.ExitPaid paid -> applyExit(paid.channel(), paid.amount());
       case LedgerEvent.BooksSettled settled -> outflowWindow.recordSettlement(settled.height());
       case LedgerEvent.LinkClosed(int _, int peer) -> setProgress(peer, getProgress(peer).close());
       case LedgerEvent.Delivered(int _, int peer, long sequence) ->
           setProgress(peer, getProgress(peer).withDeliveredSequence(sequence));
       default -> requireInvariant(false, "event is not a notice", event);
     }
+  }
+
+  private void applyExit(Address channel, Int128 payout) {
+    storeChannel(getChannel(channel).withExit(payout));
+    updateGrants(channel, ChannelGrants::withExit);
+  }
+
+  private void updateGrants(Address channel, UnaryOperator<ChannelGrants> transition) {
+    int row = channels.findRow(channel.key());
+    requireInvariant(row >= 0, "a channel that has not opened has a grant", channel);
+    grants.update(row, transition);
   }
 
   private LinkProgress getProgress(int peer) {

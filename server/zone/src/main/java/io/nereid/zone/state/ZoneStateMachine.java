@@ -37,7 +37,8 @@ public final class ZoneStateMachine {
    * A block if the key or the rules changed, a checkpoint if the epoch did, then the batch's
    * entries, if any.
    */
-  public record Result(List<Block> blocks, List<Decision> decisions) {}
+  public record Result(
+      List<Block> blocks, List<Decision> decisions, List<OrderResult> orderResults) {}
 
   /** Stored snapshots and replicas of other releases compare its hash, so its layout is frozen. */
   private record DigestInput(
@@ -88,6 +89,8 @@ public final class ZoneStateMachine {
             snapshot.channelPages,
             slotSeed);
     snapshot.refusals.forEach(state.refusals::add);
+    snapshot.grantChunks.forEach(
+        chunk -> state.grants.loadChunk(chunk.get(), state.getChannelCount()));
     unreleasedBlocks = new ArrayDeque<>(snapshot.unreleasedBlocks);
     titleSeed = snapshot.manifest.titleSeed();
     netDebitCap = snapshot.manifest.netDebitCap();
@@ -159,6 +162,7 @@ public final class ZoneStateMachine {
       titleSeed = BatchExecution.deriveSalt(batch.seed(), -1);
     }
     long time = Math.max(state.getHead().time(), batch.time());
+    state.setBlockTime(time);
     List<Block> blocks = new ArrayList<>(2);
     if (batch.isFirst() || !state.getRules().isAtLeast(rules)) {
       blocks.add(createBlock(state.createDigestEntry(rules), time));
@@ -174,7 +178,7 @@ public final class ZoneStateMachine {
     if (!execution.getEntries().isEmpty()) {
       blocks.add(createBlock(execution.getEntries(), execution.buildTree(), time));
     }
-    return new Result(blocks, decisions);
+    return new Result(blocks, decisions, execution.getOrderResults());
   }
 
   /** Returns whether {@code batch} would write a checkpoint, and so sign the state's digest. */
@@ -189,6 +193,7 @@ public final class ZoneStateMachine {
   }
 
   public void replay(BlockHeader header, List<Entry> entries) {
+    state.setBlockTime(header.time());
     Hash[] leaves = entries.stream().map(state::apply).toArray(Hash[]::new);
     ZoneState.requireInvariant(
         MerkleTree.fromLeaves(leaves).getRoot().equals(header.entriesRoot()),
@@ -225,9 +230,10 @@ public final class ZoneStateMachine {
     // A changed row leaves the set, and enters it again.
     Runnable channels = state.channels.takeDigestWork(2 * minRowCount);
     Runnable refusals = state.refusals.takeDigestWork(2 * minRowCount);
-    return titles == null && channels == null && refusals == null
+    Runnable grants = state.grants.takeDigestWork(2 * minRowCount);
+    return titles == null && channels == null && refusals == null && grants == null
         ? List.of()
-        : Stream.of(titles, channels, refusals).filter(Objects::nonNull).toList();
+        : Stream.of(titles, channels, refusals, grants).filter(Objects::nonNull).toList();
   }
 
   /**
@@ -278,6 +284,7 @@ public final class ZoneStateMachine {
   }
 
   public ZoneSnapshot takeSnapshot() {
+    List<Supplier<byte[]>> grantChunks = state.grants.takeSnapshot();
     return new ZoneSnapshot(
         new ZoneSnapshot.Manifest(
             state.getRules().getVersion(),
@@ -285,9 +292,11 @@ public final class ZoneStateMachine {
             titleSeed,
             netDebitCap,
             epochHeader,
-            unreleasedBlocks.size()),
+            unreleasedBlocks.size(),
+            grantChunks.size()),
         state.refusals.toList(),
         getUnreleasedBlocks(),
+        grantChunks,
         state.channels.openSnapshot());
   }
 

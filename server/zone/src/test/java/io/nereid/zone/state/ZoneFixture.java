@@ -149,6 +149,7 @@ final class ZoneFixture {
                 List.of(),
                 submissions,
                 List.of(),
+                List.of(),
                 List.of()));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));
     return result;
