@@ -266,12 +266,13 @@ paths:
       tags: [watchtower]
       description: >-
         Read the signed terms of payments to this channel that the ledger has delivered, from the watchtowers of the payer's zone.
-        The token must be the owner's. An absence proves nothing.
+        The token must be the owner's. With consistency=stale, an absence proves nothing.
       security: [{ readToken: [] }]
       parameters:
         - $ref: '#/components/parameters/address'
         - { name: zone, in: query, required: true, description: The payer's zone., schema: { type: integer, minimum: 0 } }
         - { name: ids, in: query, required: true, description: 1 to 16 transfer ids with commas between them., schema: { type: string } }
+        - $ref: '#/components/parameters/consistency'
       responses:
         '200':
           description: Success
@@ -332,7 +333,7 @@ paths:
       tags: [watchtower]
       description: >-
         Read the hash of a stored block, released or not. A rebuild uses it to detect a fork.
-        While the watchtower's history lags, a later height gets 503 instead of 404.
+        While the watchtower's history lags, a later or unreleased height gets 503 after 1 s.
       parameters:
         - { name: zone, in: path, required: true, schema: { type: integer, minimum: 0 } }
         - { name: height, in: path, required: true, schema: { type: integer, minimum: 1 } }

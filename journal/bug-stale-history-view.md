@@ -1,8 +1,8 @@
-# Conclusions from history's stale view of the acceptor (mostly fixed)
+# Conclusions from history's stale view of the acceptor
 
 **Found by** a model-run review of the [split into acceptor and history](acceptor.md). Each case below was reproduced on the simulator. Release 38d83f2c has one loop and none of them.
 
-**Cause.** History's copy of the acceptor's state is consistent but may be arbitrarily old, while its ledger head is current. Code that compared the two took a block that history lacked for one that does not exist.
+**Cause.** History's copy of the acceptor's state is consistent but may be old, while its ledger head is current. Code that compared the two took a block that history lacked for one that does not exist.
 
 **Rule.** Before concluding anything from the absence of a block, call `ZoneArchive.awaitUpdate` after observing the other fact. Requests use `PublicReader.awaitUpdate`, which has a timeout and a bound.
 
@@ -28,10 +28,31 @@
 | `LastBlockExchange` | It reads the acceptor's own chain |
 | Other duties, segment polls | They repeat when the block arrives |
 
-**What remains.**
+## A second review
 
-- The acceptor's ledger calls pass through the feed, so a lagging history delays a sealed zone's last blocks on their way to the ledger.
-- A hold has a time limit, so a lag that outlasts it still lets the fallback pay a stale exit.
-- An audit report still carries a stale head, without an attestation. A cut rejects one below the ledger's books. A sealed zone needs no attestation, so until its last books are posted a cut can show it at an earlier block.
-- `incoming-debits` skips the read barrier, so it can omit a transfer while history lags.
-- A block hash request for an unreleased block waits for the feed without a timeout.
+Another model, which wrote none of the code, read those fixes and every other use of the view. It reproduced the five cases that the first review had left, and found one fault in a fix. Each test failed first.
+
+| Case | Result before | Fix |
+| --- | --- | --- |
+| **New:** `HoldDuty` took any update as current, even one that it had requested several samples ago. Under a lasting lag, each late update cleared the overdue exits | With updates of 11 s and `W` of 10 s, the hold lapsed in 2 of 4 phases, and the fallback paid 600 too much. With the default `W`, requests were three samples apart, and the ledger takes them during four | History counts as current only if the previous sample's request was answered |
+| A lag outlasts the last hold | 600 too much | `StallDetector` |
+| A sealed zone's last blocks wait for the feed until the fallback freezes the books | 600 too much | `StallDetector` |
+| A report carried a stale head, which a sealed zone needs no attestation for | `after=now` showed the zone before a final payment | Every report of a head follows an update, not only an attested one. Otherwise it has no position, but still names the last closed epoch, so that the collector can fall back to that |
+| `incoming-debits` skipped the read barrier | An empty answer. The [fault check](fault-check.md) saw 41 of them in one run on real processes | It takes `consistency`, like the other reads. The merchant server reads it stale, and asks again about an id that nobody has explained |
+| A hash request for an unreleased block had no timeout | It waited for the whole lag, and any number of them could fill the feed's 4,096 tasks, which the claim of last blocks needs | One lookup at the acceptor, with a timeout of 1 s and at most 256 open |
+
+**Tests.** `LaggingHistoryTest`, `StalledHistoryTest`.
+
+**Why a halt.** Both deadlines are the ledger's, and exist so that a broken watchtower cannot stop an exit for good. Only a bound on the lag meets them.
+
+| Option | Verdict |
+| --- | --- |
+| Each loop probes the other through the feed, and the node halts after 90 s without an answer. The restart replays the log | Chosen. It covers every duty, and a stall of the acceptor too. It needs a supervisor, as every other halt does. With a `fallback_window` below 90 s, a lag can still exceed it, which is outside the fault model |
+| Holds without a limit | One broken watchtower would stop exits for good |
+| The acceptor stops appending when the lag is old | It does nothing for the block that it has acknowledged |
+| A second ledger client on the acceptor | It would move the last blocks, but not the challenges that need them. So last blocks still pass through the feed, for at most 90 s and a restart |
+
+On real processes the feed is a task on history's loop, so a long lag means that one of the loops is stopped. The simulator's lag, in which history's timers still run, is the harder case for conclusions.
+
+**Races between the threads.** Reading found none. Blocks, books, key registries and zone states are immutable; `RecordLog` locks what history reads of it; and the index, the heads and the states change in one task, before any listener runs.
+A listener can see a head beyond its block, which `TotalsTable`, `RecentCheckpoints` and `ConflictDetector` tolerate.

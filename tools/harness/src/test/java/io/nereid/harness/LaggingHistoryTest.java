@@ -3,11 +3,13 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.watchtower.BlockId;
+import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.HeadAttestation;
+import io.nereid.protocol.audit.ZonePosition;
 import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
@@ -19,6 +21,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Watchtowers that have a released block in the acceptor, but not in history. */
 class LaggingHistoryTest extends ZoneFixture {
@@ -129,6 +133,93 @@ class LaggingHistoryTest extends ZoneFixture {
     simulation.runFor(lag);
     assertThat(requestBlockHash(block.height()).decodeJson(BlockId.class)).isEqualTo(block);
     assertThat(requestBlockHash(block.height() + 1_000_000).status()).isEqualTo(404);
+  }
+
+  /** The update that ends a lag may itself precede the block. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15})
+  void fallbackHoldsAnExitAcrossTwoLateUpdates(int phaseBlockCount) {
+    Host lastWatchtower = watchtowers.getFirst();
+    List<Host> peers = watchtowers.subList(1, 3);
+    Claim firstExit = ledger.signExit(new Account(cluster, 0, 1));
+    Claim staleExit = ledger.signExit(alice);
+    ledger.runForBlocks(10);
+    lastWatchtower.crash();
+    pay(alice, bob, 600);
+    ledger.runForBlocks(2);
+    replicas.forEach(Host::crash);
+    peers.forEach(Host::crash);
+    lastWatchtower.start();
+    cluster.submitClaim(firstExit);
+    ledger.waitUntil("the fallback", () -> ledger.readHead().getDisputes(0).isInFallback());
+    lastWatchtower.setExecutorDelay(Duration.ofSeconds(11));
+    ledger.runForBlocks(46);
+    network.partition(peers, List.of(simulation.getHost(NodeId.LEDGER)));
+    peers.getFirst().start();
+    ledger.runForBlocks(8);
+    peers.getFirst().crash();
+    ledger.runForBlocks(phaseBlockCount);
+
+    cluster.submitClaim(staleExit);
+
+    assertThat(ledger.waitForPayout(alice, 0)).isEqualTo(9_400);
+  }
+
+  @Test
+  void freshAuditShowsNoSealedZoneBeforeABlockThatHistoryLacks() {
+    Claim exit = ledger.signExit(new Account(cluster, 0, 1));
+    ledger.runForBlocks(10);
+    network.partition(replicas, List.of(simulation.getHost(NodeId.LEDGER)));
+    submitWithLag(watchtowers, alice, alice.sign(bob, 600), Duration.ofSeconds(30));
+    long finalHeight = alice.readView().blockHeight();
+    replicas.forEach(Host::crash);
+    cluster.submitClaim(exit);
+    ledger.waitUntil("the seal", () -> ledger.readZone(0).isSealed());
+    ledger.runForBlocks(4);
+
+    assertThat(fetchFreshPosition()).isInstanceOf(ZonePosition.Unavailable.class);
+
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(fetchFreshPosition().getHeight()).isGreaterThanOrEqualTo(finalHeight);
+  }
+
+  @Test
+  void incomingDebitsOmitsATransferOnlyFromAStaleRead() {
+    Duration lag = Duration.ofSeconds(10);
+    Submission payment = alice.sign(carol, 600);
+    submitWithLag(watchtowers, alice, payment, lag);
+    String ids = payment.transfer().id().toString();
+    Map<String, String> query = Map.of("zone", "0", "ids", ids);
+
+    assertThat(readIncomingDebits(query).status()).isEqualTo(503);
+    HttpResponse stale =
+        readIncomingDebits(Map.of("zone", "0", "ids", ids, "consistency", "stale"));
+    assertThat(stale.decodeJson(IncomingDebits.class).debits()).isEmpty();
+    assertThat(stale.headers()).containsEntry("nereid-consistency", "stale");
+
+    simulation.runFor(lag);
+    assertThat(readIncomingDebits(query).decodeJson(IncomingDebits.class).debits())
+        .extracting(debit -> debit.transfer().id())
+        .containsExactly(payment.transfer().id());
+  }
+
+  @Test
+  void requestForTheHashOfAnUnreleasedBlockTimesOut() {
+    BlockId block = payWithoutReleaseNotice();
+    assertThat(requestBlockHash(block.height()).decodeJson(BlockId.class)).isEqualTo(block);
+    watchtowers.getFirst().setExecutorDelay(Duration.ofSeconds(8));
+    Duration start = simulation.getElapsedTime();
+
+    assertThat(requestBlockHash(block.height()).status()).isEqualTo(503);
+    assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  private HttpResponse readIncomingDebits(Map<String, String> query) {
+    return carol.readAt(watchtowers.getFirst().getNodeId(), "/incoming-debits", query);
+  }
+
+  private ZonePosition fetchFreshPosition() {
+    return ledger.fetchProof(auditor, Map.of("after", "now")).zones().getFirst().position();
   }
 
   private ZoneStatement fetchZoneStatement(long epoch) {

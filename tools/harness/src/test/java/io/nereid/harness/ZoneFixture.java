@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.block.BlockHeader;
@@ -55,6 +56,19 @@ abstract class ZoneFixture {
 
   void pay(Account sender, Account recipient, long amount) {
     assertThat(sender.submit(sender.sign(recipient, amount))).isInstanceOf(Outcome.Final.class);
+  }
+
+  /**
+   * Pays 600 from Alice to Bob and stops zone 0. Returns the payment's block, which the first
+   * watchtower has synced without learning of its release.
+   */
+  BlockId payWithoutReleaseNotice() {
+    network.partition(watchtowers.subList(0, 1), watchtowers.subList(1, 3));
+    network.dropMessages(message -> message.decode(ReleaseTopics.NOTICES).filter(ReleaseTopics.Released.class::isInstance).isPresent());
+    Outcome.Final outcome = (Outcome.Final) alice.submit(alice.sign(bob, 600));
+    replicas.forEach(Host::crash);
+    ledger.runForBlocks(1);
+    return BlockId.of(outcome.receipt().debit().inclusion().header());
   }
 
   Host waitForLeader(int zone) {

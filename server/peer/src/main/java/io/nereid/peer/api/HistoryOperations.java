@@ -47,7 +47,7 @@ public final class HistoryOperations {
 
   /** A read that a watchtower may answer from its own copy if {@code acceptsStale}. */
   public record HistoryRead(ChannelRead read, boolean acceptsStale) {
-    private static HistoryRead parse(HttpRequest request, List<String> path) {
+    static HistoryRead parse(HttpRequest request, List<String> path) {
       String consistency = request.query().getOrDefault("consistency", "current");
       if (!consistency.equals("current") && !consistency.equals("stale")) {
         throw new MalformedException(

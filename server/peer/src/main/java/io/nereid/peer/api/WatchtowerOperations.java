@@ -62,7 +62,7 @@ public final class WatchtowerOperations {
   }
 
   /** Asks for the debits among {@code ids} that {@code zone} has signed to the reader's channel. */
-  public record DebitsRead(ChannelRead read, int zone, List<Hash> ids) {
+  public record DebitsRead(HistoryOperations.HistoryRead history, int zone, List<Hash> ids) {
     public DebitsRead {
       Ranges.require("the number of ids", ids.size(), 1, IncomingDebits.MAX_ID_COUNT);
     }
@@ -71,7 +71,7 @@ public final class WatchtowerOperations {
       int zone = parseZone(request.query().getOrDefault("zone", ""));
       List<Hash> ids =
           Stream.of(request.query().getOrDefault("ids", "").split(",")).map(Hash::parse).toList();
-      return new DebitsRead(ChannelRead.parse(request, path), zone, ids);
+      return new DebitsRead(HistoryOperations.HistoryRead.parse(request, path), zone, ids);
     }
   }
 

@@ -69,8 +69,16 @@ public final class BlockAcceptor {
     return createState(zone);
   }
 
-  public void start() {
-    loop.execute(zones::start);
+  /** Starts the zones, and has each loop watch the other. */
+  public void start(EventLoop historyLoop) {
+    loop.execute(
+        () -> {
+          zones.start();
+          StallDetector.start(
+              loop, "history", callback -> feed.post(_ -> loop.execute(callback)));
+        });
+    StallDetector.start(
+        historyLoop, "the acceptor", callback -> loop.execute(() -> feed.post(_ -> callback.run())));
   }
 
   /**

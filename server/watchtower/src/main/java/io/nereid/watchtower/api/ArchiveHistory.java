@@ -54,7 +54,7 @@ final class ArchiveHistory implements ChannelHistory {
   }
 
   @Override
-  public ChannelHistory allowStaleReads() {
+  public ArchiveHistory allowStaleReads() {
     return new ArchiveHistory(readers.values(), zoneCount, watchtowers, resolver, true);
   }
 
@@ -186,8 +186,18 @@ final class ArchiveHistory implements ChannelHistory {
       ReadPriority priority,
       Function<ZoneHistory, @Nullable T> query,
       Reply<T> reply) {
-    PublicReader reader = getReader(channel.zone());
-    Consumer<@Nullable T> onResult = createCallback(channel.zone(), reply);
+    readArchive(channel.zone(), channel, priority, query, reply);
+  }
+
+  /** Reads {@code zone} in the turn of {@code channel}, which may belong to another zone. */
+  <T> void readArchive(
+      int zone,
+      Address channel,
+      ReadPriority priority,
+      Function<ZoneHistory, @Nullable T> query,
+      Reply<T> reply) {
+    PublicReader reader = getReader(zone);
+    Consumer<@Nullable T> onResult = createCallback(zone, reply);
     if (allowsStale) {
       reply.addLabel(Reply.Label.STALE);
       reader.readChannel(channel, priority, query, onResult);
@@ -201,7 +211,7 @@ final class ArchiveHistory implements ChannelHistory {
             reply.fail(
                 createUnavailableError(
                     "no second watchtower confirms that this copy of zone "
-                        + channel.zone()
+                        + zone
                         + " is current; consistency=stale reads it regardless"));
           }
         });

@@ -6,7 +6,9 @@ import io.nereid.peer.api.WatchtowerOperations;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.watchtower.history.endpoint.PublicReader;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 
@@ -15,50 +17,47 @@ import java.time.Duration;
  * chains. It omits the signature, since the block may be unreleased.
  */
 final class BlockHashRoute implements Service.Handler<WatchtowerOperations.BlockHashRead, BlockId> {
-  private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** A lookup can leave a task in the acceptor's feed, which the last blocks' claims need too. */
+  private static final int MAX_OPEN_LOOKUPS = 256;
+
+  private final EventLoop loop;
   private final ArchiveHistory history;
+  private int openLookupCount;
 
-  BlockHashRoute(ArchiveHistory history) {
+  BlockHashRoute(EventLoop loop, ArchiveHistory history) {
+    this.loop = loop;
     this.history = history;
   }
 
   @Override
   public void handle(WatchtowerOperations.BlockHashRead read, Reply<BlockId> reply) {
     long height = read.height();
-    PublicReader reader = history.getReader(read.zone());
-    ZoneArchive archive = reader.getArchive();
-    if (height <= archive.getStatus().stored().height()) {
-      sendHash(archive, height, reply);
+    ZoneArchive archive = history.getArchive(read.zone());
+    ApiError unavailable =
+        ArchiveHistory.createUnavailableError("block " + height + " cannot be read now");
+    if (openLookupCount >= MAX_OPEN_LOOKUPS) {
+      reply.fail(unavailable);
       return;
     }
-    // The acceptor may have synced the block since history's last update.
-    reader.awaitUpdate(
-        UPDATE_TIMEOUT,
-        isUpdated -> {
-          long storedHeight = archive.getStatus().stored().height();
-          if (height <= storedHeight) {
-            sendHash(archive, height, reply);
-          } else if (isUpdated) {
+    openLookupCount++;
+    Cancellable timeout = loop.schedule(TIMEOUT, () -> reply.fail(unavailable));
+    archive.lookUpHeader(
+        height,
+        signed -> {
+          openLookupCount--;
+          timeout.cancel();
+          // Above the actionable head, the acceptor has answered, so the status is current.
+          ArchiveStatus status = archive.getStatus();
+          long storedHeight = Math.max(status.stored().height(), status.actionableHeight());
+          if (height > storedHeight) {
             reply.fail(
                 ApiError.of(
                     ErrorCode.NOT_FOUND,
                     "height is " + height + ", but the stored head is " + storedHeight));
-          } else {
-            reply.fail(
-                ArchiveHistory.createUnavailableError(
-                    "height is " + height + ", but history lags at block " + storedHeight));
-          }
-        });
-  }
-
-  private static void sendHash(ZoneArchive archive, long height, Reply<BlockId> reply) {
-    archive.lookUpHeader(
-        height,
-        signed -> {
-          if (signed == null) {
-            reply.fail(
-                ApiError.of(ErrorCode.UNAVAILABLE, "block " + height + " cannot be read now"));
+          } else if (signed == null) {
+            reply.fail(unavailable);
           } else {
             reply.succeed(BlockId.of(signed.header()));
           }

@@ -1,7 +1,9 @@
 package io.nereid.watchtower.api;
 
 import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.api.ChannelRead;
 import io.nereid.peer.api.Reply;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.api.Service;
 import io.nereid.peer.api.WatchtowerOperations;
 import io.nereid.protocol.api.IncomingDebits;
@@ -20,15 +22,20 @@ record IncomingDebitsRoute(ChannelReads reads, ArchiveHistory history)
     implements Service.Handler<WatchtowerOperations.DebitsRead, Bytes> {
   @Override
   public void handle(WatchtowerOperations.DebitsRead query, Reply<Bytes> reply) {
-    Address payee = query.read().channel();
+    ChannelRead read = query.history().read();
+    ArchiveHistory source = query.history().acceptsStale() ? history.allowStaleReads() : history;
     int zone = query.zone();
     history.requireServing(zone);
     reads.serveOwner(
         WatchtowerOperations.READ_INCOMING_DEBITS,
-        query.read(),
+        read,
         result ->
-            history.readStale(
-                zone, payee, archive -> findDebits(archive, zone, payee, query.ids()), result),
+            source.readArchive(
+                zone,
+                read.channel(),
+                ReadPriority.HISTORY,
+                archive -> findDebits(archive, zone, read.channel(), query.ids()),
+                result),
         reply);
   }
 

@@ -64,7 +64,7 @@ public final class WatchtowerServices {
     service.add(
         ZoneOperations.REVOKE_DELEGATE,
         new RevocationRoute(env.loop(), genesis.computeNetworkId(), history));
-    service.add(WatchtowerOperations.READ_BLOCK_HASH, new BlockHashRoute(history));
+    service.add(WatchtowerOperations.READ_BLOCK_HASH, new BlockHashRoute(env.loop(), history));
     env.router()
         .addRoute(
             "POST",

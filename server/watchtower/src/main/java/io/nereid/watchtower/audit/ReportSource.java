@@ -77,33 +77,42 @@ public final class ReportSource {
       long epoch,
       LongSupplier latestEpoch,
       BiConsumer<ZoneReport, @Nullable HeadAttestation> callback) {
+    readCurrentReport(
+        zone,
+        epoch,
+        report ->
+            callback.accept(report, attestHead(zone, epoch, latestEpoch.getAsLong(), report)));
+  }
+
+  /**
+   * A checkpoint never changes. A head says that no later block exists, so it is reported only from
+   * a read that follows an update.
+   */
+  private void readCurrentReport(int zone, long epoch, Consumer<ZoneReport> callback) {
     readReport(
         zone,
         epoch,
-        firstReport -> {
-          if (!isDown(zone, Math.max(epoch, latestEpoch.getAsLong()), firstReport)) {
-            callback.accept(firstReport, null);
+        report -> {
+          if (!hasHead(report)) {
+            callback.accept(report);
             return;
           }
-          // A live zone seems to miss epochs while history lags behind the acceptor. A zone that
-          // resumes moves meanwhile, so only a report that follows the update is attested.
           Objects.requireNonNull(readers.get(zone))
               .awaitUpdate(
                   UPDATE_TIMEOUT,
                   isUpdated -> {
                     if (isUpdated) {
-                      readReport(
-                          zone,
-                          epoch,
-                          report ->
-                              callback.accept(
-                                  report,
-                                  attestHead(zone, epoch, latestEpoch.getAsLong(), report)));
+                      readReport(zone, epoch, callback);
                     } else {
-                      callback.accept(firstReport, null);
+                      callback.accept(new ZoneReport(null, report.closedEpoch(), report.exits()));
                     }
                   });
         });
+  }
+
+  private static boolean hasHead(ZoneReport report) {
+    return report.position() instanceof ZonePosition.LatestBlock
+        || report.position() instanceof ZonePosition.NoBlock;
   }
 
   private @Nullable HeadAttestation attestHead(
@@ -117,14 +126,12 @@ public final class ReportSource {
   }
 
   private boolean isDown(int zone, long latestEpoch, ZoneReport report) {
-    ZonePosition position = report.position();
-    return (position instanceof ZonePosition.LatestBlock
-            || position instanceof ZonePosition.NoBlock)
+    return hasHead(report)
         && latestEpoch - report.closedEpoch() >= MIN_MISSED_EPOCHS
         && Objects.requireNonNull(recentCheckpoints.get(zone)).isLastConsistent();
   }
 
-  void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {
+  private void readReport(int zone, long epoch, Consumer<ZoneReport> callback) {
     PublicReader reader = Objects.requireNonNull(readers.get(zone));
     ZoneArchive archive = reader.getArchive();
     ExitAttestation exits = duties.findAttestation(zone, epoch);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one watchtower knows about a zone at the end of an epoch.
  *
- * @param position absent while the watchtower is recovering the zone's blocks
+ * @param position absent while the watchtower is recovering the zone's blocks, or its history lags
  * @param closedEpoch if the position is not a checkpoint, the last epoch that the zone has closed
  * @param exits absent until the watchtower has compared every payout up to the epoch; it may
  *     include later ones

@@ -64,6 +64,9 @@ final class ZoneReports {
         position = reported;
         closedEpoch = report.closedEpoch();
       }
+    } else if (reported == null && position == null) {
+      // A lagging history still has the checkpoints of an earlier cut.
+      closedEpoch = Math.max(closedEpoch, report.closedEpoch());
     }
   }
 

@@ -26,6 +26,9 @@ final class HoldDuty {
   private long nextSampleHeight;
   private boolean isAwaitingUpdate;
 
+  /** Whether the update that the previous sample requested has arrived. */
+  private boolean isUpdatedSinceSample;
+
   HoldDuty(DutyContext context, ExitDuty exits, ReceiptDuty receipts) {
     this.context = context;
     this.exits = exits;
@@ -51,12 +54,23 @@ final class HoldDuty {
     }
   }
 
-  /** The acceptor copies blocks after the seal too, so each sample requests an update. */
+  /**
+   * The acceptor copies blocks after the seal too, so each sample requests an update. One that
+   * arrives after the next sample is as old as its request, so history is then still behind.
+   */
   private BitSet sampleOwnExits() {
-    boolean isHistoryBehind = isAwaitingUpdate || !context.archive().getStatus().sealed();
+    boolean isHistoryBehind = !isUpdatedSinceSample || !context.archive().getStatus().sealed();
+    isUpdatedSinceSample = false;
     if (!isAwaitingUpdate) {
       isAwaitingUpdate = true;
-      context.archive().awaitUpdate(() -> isAwaitingUpdate = false);
+      long deadlineHeight = nextSampleHeight;
+      context
+          .archive()
+          .awaitUpdate(
+              () -> {
+                isAwaitingUpdate = false;
+                isUpdatedSinceSample = nextSampleHeight == deadlineHeight;
+              });
     }
     return exits.findUnchecked(isHistoryBehind);
   }

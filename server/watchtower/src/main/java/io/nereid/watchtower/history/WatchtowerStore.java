@@ -111,7 +111,7 @@ public final class WatchtowerStore implements History {
     network.subscribe(BlockTopics.REQUESTS, this::serveFetch);
     startTrimming(options);
     StoreMetrics.registerStore(context);
-    store.getAcceptor().start();
+    store.getAcceptor().start(loop);
     loop.scheduleRepeating(TICK_PERIOD, this::tick);
     tick();
   }

@@ -22,7 +22,7 @@ public interface ZoneArchive {
   /** Returns the newest actionable block, or null if there is none. */
   @Nullable ZoneHead getHead();
 
-  /** Returns the acceptor's state as of its last update, which may be arbitrarily old. */
+  /** Returns the acceptor's state as of its last update, which may be over a minute old. */
   ArchiveStatus getStatus();
 
   /**
