@@ -70,7 +70,9 @@ class StalledHistoryTest extends ZoneFixture {
     try {
       simulation.runFor(duration);
     } catch (SimulationFailure failure) {
-      assertThat(failure).hasMessageContaining(lastWatchtower + " threw").hasMessageContaining("has not answered");
+      assertThat(failure)
+          .hasMessageContaining(lastWatchtower + " threw")
+          .hasMessageContaining("has not answered");
       haltCount++;
       lastWatchtower.restart();
       runWithRestarts(end.minus(simulation.getElapsedTime()));

@@ -64,7 +64,12 @@ abstract class ZoneFixture {
    */
   BlockId payWithoutReleaseNotice() {
     network.partition(watchtowers.subList(0, 1), watchtowers.subList(1, 3));
-    network.dropMessages(message -> message.decode(ReleaseTopics.NOTICES).filter(ReleaseTopics.Released.class::isInstance).isPresent());
+    network.dropMessages(
+        message ->
+            message
+                .decode(ReleaseTopics.NOTICES)
+                .filter(ReleaseTopics.Released.class::isInstance)
+                .isPresent());
     Outcome.Final outcome = (Outcome.Final) alice.submit(alice.sign(bob, 600));
     replicas.forEach(Host::crash);
     ledger.runForBlocks(1);

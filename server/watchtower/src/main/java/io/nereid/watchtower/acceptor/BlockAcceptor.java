@@ -74,11 +74,12 @@ public final class BlockAcceptor {
     loop.execute(
         () -> {
           zones.start();
-          StallDetector.start(
-              loop, "history", callback -> feed.post(_ -> loop.execute(callback)));
+          StallDetector.start(loop, "history", callback -> feed.post(_ -> loop.execute(callback)));
         });
     StallDetector.start(
-        historyLoop, "the acceptor", callback -> loop.execute(() -> feed.post(_ -> callback.run())));
+        historyLoop,
+        "the acceptor",
+        callback -> loop.execute(() -> feed.post(_ -> callback.run())));
   }
 
   /**

@@ -38,7 +38,8 @@ final class StallDetector {
     } else if (unansweredTickCount > MAX_UNANSWERED_TICKS) {
       throw new IllegalStateException(
           "the loop of %s has not answered for %d s"
-              .formatted(otherLoopName, TICK_PERIOD.multipliedBy(MAX_UNANSWERED_TICKS).toSeconds()));
+              .formatted(
+                  otherLoopName, TICK_PERIOD.multipliedBy(MAX_UNANSWERED_TICKS).toSeconds()));
     }
   }
 }

@@ -1,11 +1,11 @@
 package io.nereid.watchtower.api;
 
-import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.api.ChannelRead;
+import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.api.Reply;
-import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.api.Service;
 import io.nereid.peer.api.WatchtowerOperations;
+import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
