@@ -48,3 +48,7 @@ could not start. The load rose from 200 to 1,500 a second for 20 s.
 The saturation swung between 65 and 93%. Whether the pacer undershoots, or two loops and their workers on one shared core cost more than one loop, was not separated. That needs an idle machine.
 
 With one loop instead of two, the same run had a p99 of 70 ms, but only 380 to 1,250 responses a second. The load average had risen to 126, so the two runs cannot be compared, and the default stays at two.
+
+## The question for separate machines
+
+Does admitting the newest connection first, paced by the measured queueing delay, end the lasting overload, and what do batched handshakes, one loop and the polling each gain? Loopback has neither the cost of a packet nor a queue in the path.

@@ -1,6 +1,7 @@
 package io.nereid.gateway;
 
 import io.nereid.peer.api.Operation;
+import io.nereid.peer.api.PaymentTrace;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.peer.watchtower.RetryBudget;
@@ -133,6 +134,7 @@ final class Backend {
     NodeId target = nodes.getFirst();
     long sendTime;
     long progressTime = loop.nanoTime();
+    int sendCount;
     int rejectionCount;
     boolean hasTimeRejection;
     @Nullable SplitResult split;
@@ -146,6 +148,7 @@ final class Backend {
 
     void sendTo(NodeId node) {
       target = node;
+      sendCount++;
       sendTime = loop.nanoTime();
       transport.getOutbox().add(node, message, message.arguments().size(), isUrgent);
     }
@@ -167,8 +170,19 @@ final class Backend {
         result.labels().forEach(reply::addLabel);
         if (result.trace() != null) {
           reply.setTrace(result.trace());
+          recordRoundTrip(sender, result.trace());
         }
         succeed(sender, result.value());
+      }
+    }
+
+    /** The result of a repeated call may answer any of its copies. */
+    void recordRoundTrip(NodeId sender, PaymentTrace trace) {
+      if (sendCount == 1) {
+        long now = loop.nanoTime();
+        transport
+            .getQueueDelay()
+            .recordRoundTrip(sender, now - sendTime - trace.getTotalMicros() * 1_000, now);
       }
     }
 

@@ -27,6 +27,7 @@ final class Calls {
   private final Outbox<GatewayTopics.Request> outbox;
   private final BiConsumer<NodeId, GatewayTopics.Notice> noticeListener;
   private final SplitResult.Budget splitBudget = new SplitResult.Budget();
+  private final QueueDelayMeter queueDelay;
   private final Map<Long, Listener> listeners = new HashMap<>();
 
   /** Starts at random, so that a result for an earlier process matches no call. */
@@ -40,12 +41,22 @@ final class Calls {
                 env.network()
                     .send(node, GatewayTopics.REQUESTS, new GatewayTopics.Requests(items)));
     this.noticeListener = noticeListener;
+    this.queueDelay =
+        new QueueDelayMeter(
+            env.metrics()
+                .registerTimer(
+                    "nereid_gateway_round_trip_seconds",
+                    "A payment's round trip to its zone's leader, without its time in the zone."));
     this.nextId = env.loop().getRandom().nextLong(1L << 62);
     env.network().subscribe(GatewayTopics.RESPONSES, this::receive);
   }
 
   Outbox<GatewayTopics.Request> getOutbox() {
     return outbox;
+  }
+
+  QueueDelayMeter getQueueDelay() {
+    return queueDelay;
   }
 
   /** Returns the id of a new call, whose answers go to {@code listener} until {@link #close}. */

@@ -28,7 +28,8 @@ import java.util.List;
  * reads stay linearizable. Owned by that loop.
  */
 final class GatewayApi {
-  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(20);
+  /** Each keep-alive costs two packets. The SDKs' timeout is 45 s, and nginx's 60 s. */
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(35);
 
   private static final List<String> OWN_PATHS =
       List.of(

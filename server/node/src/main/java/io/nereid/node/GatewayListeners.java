@@ -11,7 +11,6 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.EdgeServer;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.ServerTls;
@@ -96,16 +95,18 @@ final class GatewayListeners implements HttpListeners {
                     () -> isWarm,
                     edge::isBusy));
     loops.forEach(it -> it.loop().runAndWait(() -> node.addFront(it.loop(), it.router())));
-    coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
+    coreLoop.runAndWait(
+        () -> {
+          edge.setQueueDelaySource(node::takeQueueDelay);
+          registerMetrics(env.metrics());
+        });
   }
 
   @Override
   public void listen(String bindAddress) {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
     edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
-    edge.listenForVisits(
-        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
-        network.topology().listNames(NodeId.Role.GATEWAY).size() > 1);
+    edge.listenForVisits(new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()));
     if (tls == null) {
       isWarm = true;
     } else {
@@ -153,14 +154,17 @@ final class GatewayListeners implements HttpListeners {
     LOG.info("Serving {} for {}", chainFile, hosts);
   }
 
-  /** The gateways of one host divide its cores. */
+  /**
+   * The gateways of one host divide its cores. A loop needs a second core for its handshakes and
+   * packets, which more loops would take (journal/gateway-edge.md).
+   */
   private int countDefaultLoops() {
     long neighborCount =
         network.topology().nodes().stream()
             .filter(node -> node.streamUrl() != null && node.host().equals(self.host()))
             .count();
     return Math.clamp(
-        Runtime.getRuntime().availableProcessors() / neighborCount, 2, MAX_DEFAULT_LOOPS);
+        Runtime.getRuntime().availableProcessors() / neighborCount / 2, 1, MAX_DEFAULT_LOOPS);
   }
 
   private void registerMetrics(Metrics metrics) {

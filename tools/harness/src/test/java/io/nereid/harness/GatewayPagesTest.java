@@ -198,6 +198,8 @@ class GatewayPagesTest extends GatewayFixture {
 
   @Test
   void overloadIsRefusedWithRetryAfterAndFewRetries() {
+    // The shopper's own payment would send the pages that overlap it to the leader.
+    Account neighbor = new Account(cluster, 0, 1);
     watchtowers.forEach(host -> host.getDrive().setReadLatency(Duration.ofMillis(10)));
     List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
     HttpRequest read = shopper.createRead("/states", Map.of(), shopper.key, null);
@@ -205,7 +207,7 @@ class GatewayPagesTest extends GatewayFixture {
       responses.add(cluster.send(GATEWAY, read, TIMEOUT));
       simulation.runFor(Duration.ofMillis(1));
     }
-    assertThat(shopper.submit(shopper.sign(merchant, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(neighbor.submit(neighbor.sign(merchant, 1))).isInstanceOf(Outcome.Final.class);
     simulation.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone), TIMEOUT);
 
     assertThat(responses.stream().map(CompletableFuture::join).filter(it -> it.status() != 200))

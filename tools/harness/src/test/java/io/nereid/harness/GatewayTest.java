@@ -149,9 +149,36 @@ class GatewayTest {
 
     assertThat(stream.listAmounts()).containsExactly(25L);
     assertThat(operationIds).containsExactly(ZoneOperations.SUBMIT.id());
-    assertThat(stream.countKeepAlives()).isEqualTo(2);
+    assertThat(stream.countKeepAlives()).isEqualTo(1);
     assertThat(stream.hasEnded).isFalse();
     simulation.runUntil(() -> stream.hasEnded, Duration.ofSeconds(16));
+  }
+
+  @Test
+  void sendsAKeepAliveOnlyAfterASilence() {
+    startCluster(1);
+    CreditStream stream = openStream(1);
+    simulation.runFor(Duration.ofSeconds(15));
+    submit(shopper.sign(merchant, 25));
+
+    simulation.runFor(Duration.ofSeconds(34));
+    assertThat(stream.countKeepAlives()).isZero();
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(stream.countKeepAlives()).isEqualTo(1);
+  }
+
+  @Test
+  void sendsAKeepAliveThatWasDueDuringAnOutageSoonAfterIt() {
+    startCluster(1);
+    CreditStream stream = openStream(1);
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.listReplicas(1).forEach(Host::crash);
+    simulation.runFor(Duration.ofSeconds(6));
+    assertThat(stream.countKeepAlives()).isZero();
+
+    cluster.listReplicas(1).forEach(Host::restart);
+
+    simulation.runUntil(() -> stream.countKeepAlives() == 1, Duration.ofSeconds(9));
   }
 
   @Test

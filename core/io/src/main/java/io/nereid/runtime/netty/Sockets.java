@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -32,8 +33,22 @@ final class Sockets {
   /** Binds {@code address}. Blocks, so it must be called from outside the event loop. */
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
-    Acceptor.Target target = new Acceptor.Target(loop, onAccept, () -> false);
-    return listen(loop, address, NetUtil.SOMAXCONN, new Acceptor(() -> target, null));
+    return listen(
+        loop, address, NetUtil.SOMAXCONN, new Acceptor(it -> register(loop, it, onAccept)));
+  }
+
+  /** Gives an accepted connection to {@code loop}, where {@code onAccept} runs before any read. */
+  static void register(NettyEventLoop loop, Channel accepted, Consumer<Channel> onAccept) {
+    accepted
+        .pipeline()
+        .addLast(
+            new ChannelInitializer<Channel>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                loop.runGuarded(() -> onAccept.accept(channel));
+              }
+            });
+    loop.getExecutor().register(accepted);
   }
 
   /** Accepts on {@code loop}, and passes each connection to {@code acceptor}. */
@@ -59,6 +74,7 @@ final class Sockets {
               "listen on", address.getHostString(), address.getPort(), binding.cause()));
     }
     TcpOptions.delayAcknowledgements(binding.channel());
+    TcpOptions.probeIdlePeers(binding.channel());
     return binding.channel();
   }
 

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 
 /**
@@ -20,7 +21,27 @@ final class TcpOptions {
   private static final ChannelOption<Integer> TCP_QUICKACK =
       new IntegerUnixChannelOption("nereid.TCP_QUICKACK", IPPROTO_TCP, 12);
 
+  private static final int SOL_SOCKET = 1;
+  private static final ChannelOption<Integer> SO_KEEPALIVE =
+      new IntegerUnixChannelOption("nereid.SO_KEEPALIVE", SOL_SOCKET, 9);
+  private static final int STATE_TCP_CLOSE = 7;
+
   private TcpOptions() {}
+
+  /** Enables TCP's keep-alive for the connections of {@code listener}, with no call for each. */
+  static void probeIdlePeers(Channel listener) {
+    setOption(listener, SO_KEEPALIVE, 1);
+  }
+
+  /** Returns true if the peer has reset {@code channel}, without a read. */
+  static boolean isReset(Channel channel) {
+    try {
+      return channel instanceof EpollSocketChannel socket
+          && socket.tcpInfo().state() == STATE_TCP_CLOSE;
+    } catch (ChannelException unsupported) {
+      return false;
+    }
+  }
 
   /**
    * Lets the next data carry the acknowledgements, until one of them is delayed for 40 ms. The

@@ -22,12 +22,7 @@ class SocketsTest {
 
   @Test
   void acceptsABoundedBatchOfWaitingConnectionsInOneIteration() throws Exception {
-    assertThat(measureFirstBatch(false)).isEqualTo(AcceptLimit.MAX_ACCEPTS_PER_ITERATION);
-  }
-
-  @Test
-  void leavesConnectionsInTheKernelWhileBackloggedAndRefusesNone() throws Exception {
-    assertThat(measureFirstBatch(true)).isEqualTo(1);
+    assertThat(measureFirstBatch()).isEqualTo(AcceptLimit.MAX_ACCEPTS_PER_ITERATION);
   }
 
   @Test
@@ -74,24 +69,21 @@ class SocketsTest {
   }
 
   /** Returns the number of connections in the first iteration, once all are accepted. */
-  private static int measureFirstBatch(boolean isBacklogged) throws Exception {
+  private static int measureFirstBatch() throws Exception {
     List<Socket> clients = new ArrayList<>();
     CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
     AtomicInteger acceptedCount = new AtomicInteger();
     try (LoopFixture fixture = new LoopFixture()) {
       NettyEventLoop loop = fixture.loop;
-      Acceptor.Target target =
-          new Acceptor.Target(
-              loop,
-              _ -> {
-                acceptedCount.incrementAndGet();
-                loop.execute(() -> firstBatchSize.complete(acceptedCount.get()));
-              },
-              () -> isBacklogged);
       SocketAddress address =
-          Sockets.listen(loop, LoopFixture.ANY_PORT, CLIENT_COUNT, new Acceptor(() -> target, null))
+          Sockets.listen(
+                  loop,
+                  LoopFixture.ANY_PORT,
+                  _ -> {
+                    acceptedCount.incrementAndGet();
+                    loop.execute(() -> firstBatchSize.complete(acceptedCount.get()));
+                  })
               .localAddress();
-
       // The loop accepts nothing while it runs this task.
       loop.runAndWait(
           () -> {

@@ -13,13 +13,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A gateway's two listeners, on any number of loops. As the loops fill, it first paces the stream
  * listener, then reports that it is busy, and last paces new visits. Connections that are not
- * admitted wait in the kernel or are reset, before their handshake. The first loop accepts for all.
+ * admitted wait before their handshake. The first loop accepts for all.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class EdgeServer {
@@ -28,15 +29,12 @@ public final class EdgeServer {
   /** Streams cannot take the last descriptors, which payers need. */
   private static final double MAX_STREAM_SHARE = 0.9;
 
-  /** A saturated gateway works through this many handshakes well within a wallet's timeout. */
-  private static final int API_BACKLOG = 1_024;
-
-  /** Merchants reconnect all at once. The kernel may have a lower limit. */
-  private static final int STREAM_BACKLOG = 16_384;
+  /** Holds the connections that arrive while the first loop stalls. The kernel may allow fewer. */
+  private static final int BACKLOG = 16_384;
 
   private static final double STREAM_SATURATION = 0.75;
   private static final double BUSY_SATURATION = 0.85;
-  private static final double API_SATURATION = 0.92;
+  static final double API_SATURATION = 0.92;
 
   /** Connections a second that a saturated gateway still admits. */
   private static final int MIN_STREAM_RATE = 500;
@@ -55,9 +53,11 @@ public final class EdgeServer {
   private final List<Loop> loops;
   private final NettyEventLoop firstLoop;
   private final LoopBalancer balancer;
-  private final AcceptShedder shedder;
+
   private final Listener api;
   private final Listener streams;
+  private Supplier<Duration> queueDelaySource = () -> Duration.ZERO;
+  private Duration queueDelay = Duration.ZERO;
   private long windowStartTime;
 
   /** The peers in {@code proxySources} may start a connection with a PROXY protocol header. */
@@ -65,7 +65,7 @@ public final class EdgeServer {
       List<Loop> loops, @Nullable ServerTls tls, Predicate<InetAddress> proxySources) {
     this.loops = loops;
     this.firstLoop = loops.getFirst().loop;
-    this.shedder = new AcceptShedder(firstLoop::nanoTime);
+
     this.balancer =
         new LoopBalancer(loops.stream().<LongSupplier>map(it -> it.loop::getBusyNanos).toList());
     int maxConnections = Math.min(MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
@@ -98,17 +98,21 @@ public final class EdgeServer {
   }
 
   /**
-   * Returns the bound address. Must be called from outside the loops.
-   *
-   * @param hasAlternative whether a client that is reset can go to another gateway
+   * Makes a standing queue outside the loops count as saturation. Must be called on the first loop,
+   * where {@code source} then returns the least delay since its last call.
    */
-  public InetSocketAddress listenForVisits(InetSocketAddress address, boolean hasAlternative) {
-    return api.listen(address, API_BACKLOG, hasAlternative ? shedder : null);
+  public void setQueueDelaySource(Supplier<Duration> source) {
+    queueDelaySource = source;
+  }
+
+  /** Returns the bound address. Must be called from outside the loops. */
+  public InetSocketAddress listenForVisits(InetSocketAddress address) {
+    return api.listen(address);
   }
 
   /** Returns the bound address. Must be called from outside the loops. */
   public InetSocketAddress listenForStreams(InetSocketAddress address) {
-    return streams.listen(address, STREAM_BACKLOG, null);
+    return streams.listen(address);
   }
 
   /** Returns true while work that can wait should be refused. Thread-safe. */
@@ -126,11 +130,19 @@ public final class EdgeServer {
     NettyHttpServer.registerMetrics(metrics, listServers());
     metrics.registerCounter(
         "nereid_gateway_shed_connections_total",
-        "New connections reset before their handshake, because this gateway was saturated.",
-        shedder::countResets);
+        "New connections reset before their handshake, because too many waited, or too long.",
+        () -> api.queue.countResets() + streams.queue.countResets());
+    metrics.registerGauge(
+        "nereid_gateway_waiting_connections",
+        "New connections that wait for their handshake.",
+        () -> api.queue.countWaiting() + streams.queue.countWaiting());
+    metrics.registerGauge(
+        "nereid_gateway_queue_delay_microseconds",
+        "The least queueing delay on the round trips to the leaders, in the last 100 ms.",
+        () -> queueDelay.toNanos() / 1_000);
     metrics.registerGauge(
         "nereid_gateway_saturation_percent",
-        "The share of the loops' time in which they do not wait for events.",
+        "The loops' utilization, as a share of the one at which a queue forms.",
         () -> Math.round(100 * balancer.getSaturation()));
   }
 
@@ -141,18 +153,25 @@ public final class EdgeServer {
   private void endWindow() {
     long windowNanos = firstLoop.nanoTime() - windowStartTime;
     windowStartTime += windowNanos;
-    balancer.endWindow(windowNanos);
+    queueDelay = queueDelaySource.get();
+    balancer.endWindow(windowNanos, queueDelay);
     for (int index = 0; index < loops.size(); index++) {
-      boolean isLoaded = balancer.getUtilization(index) >= MIN_POLLING_UTILIZATION;
-      loops.get(index).loop.setMinPollInterval(isLoaded ? POLL_INTERVAL : Duration.ZERO);
+      loops.get(index).loop.setMinPollInterval(isLoaded(index) ? POLL_INTERVAL : Duration.ZERO);
     }
-    api.pacer.endWindow(windowNanos, balancer.getSaturation());
-    streams.pacer.endWindow(windowNanos, balancer.getSaturation());
+    for (Listener listener : List.of(api, streams)) {
+      listener.pacer.endWindow(windowNanos, balancer.getSaturation());
+      listener.queue.setBatching(isLoaded(0));
+    }
   }
 
-  private final class Listener {
+  private boolean isLoaded(int loopIndex) {
+    return balancer.getUtilization(loopIndex) >= MIN_POLLING_UTILIZATION;
+  }
+
+  private final class Listener implements AdmissionQueue.Server {
     final List<NettyHttpServer> servers;
     final AcceptPacer pacer;
+    final AdmissionQueue queue = new AdmissionQueue(firstLoop, this);
     volatile @Nullable Channel socket;
 
     Listener(List<NettyHttpServer> servers, AcceptPacer pacer) {
@@ -160,30 +179,31 @@ public final class EdgeServer {
       this.pacer = pacer;
     }
 
-    InetSocketAddress listen(
-        InetSocketAddress address, int backlog, @Nullable AcceptShedder excess) {
-      Channel bound =
-          Sockets.listen(
-              firstLoop,
-              servers.getFirst().checkAddress(address),
-              backlog,
-              new Acceptor(this::selectTarget, excess));
+    InetSocketAddress listen(InetSocketAddress address) {
+      Channel bound = queue.listen(servers.getFirst().checkAddress(address), BACKLOG);
       socket = bound;
       return (InetSocketAddress) bound.localAddress();
     }
 
     /** Takes a backlogged loop only if all are. */
-    Acceptor.Target selectTarget() {
+    @Override
+    public void admit(Channel channel) {
       pacer.recordAccept(firstLoop.nanoTime());
       int index = balancer.selectLoop();
       for (int count = 0; count < servers.size() && servers.get(index).isBacklogged(); count++) {
         index = (index + 1) % servers.size();
       }
-      return new Acceptor.Target(
-          loops.get(index).loop, servers.get(index)::acceptUnlessFull, this::isBacklogged);
+      Sockets.register(loops.get(index).loop, channel, servers.get(index)::acceptUnlessFull);
     }
 
-    boolean isBacklogged() {
+    @Override
+    public int countFreeConnections() {
+      Listener other = equals(api) ? streams : api;
+      return servers.getFirst().countFreeConnections() - other.queue.countWaiting();
+    }
+
+    @Override
+    public boolean isBacklogged() {
       if (pacer.isAboveRate(firstLoop.nanoTime())) {
         return true;
       }

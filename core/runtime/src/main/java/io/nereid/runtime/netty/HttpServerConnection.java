@@ -5,6 +5,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.Responses;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -35,6 +36,12 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
 
   /** A client that has left looks like one that waits. This exceeds a gateway's wait for a zone. */
   private static final Duration HALF_CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * Linux acknowledges a request that has no response within 40 ms, and then every later one. The
+   * request may have waited in its socket for the other half.
+   */
+  private static final Duration MIN_ACKNOWLEDGED_WAIT = Duration.ofMillis(20);
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -208,8 +215,11 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
   void finishExchange(int status, boolean keepAlive) {
     exchange = null;
     releaseExchange();
-    waitingSince = loop.nanoTime();
-    TcpOptions.delayAcknowledgements(getSocket());
+    long now = loop.nanoTime();
+    if (now - waitingSince >= MIN_ACKNOWLEDGED_WAIT.toNanos()) {
+      TcpOptions.delayAcknowledgements(getSocket());
+    }
+    waitingSince = now;
     server.recordResponse(status);
     server.setIdle(this, true);
     boolean hasMoreRequests = !waitingRequests.isEmpty() || rejection != null;
@@ -263,6 +273,23 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
 
   boolean tryMakeRoomForResponse() {
     return server.getUnsentResponses().tryMakeRoom();
+  }
+
+  /**
+   * Like {@link #write}, for a complete response. Most need no accounting, since they leave at
+   * once.
+   */
+  void writeResponse(Object response, int bodySize) {
+    if (channel instanceof Http2StreamChannel
+        || !waitingRequests.isEmpty()
+        || bodySize > Responses.MAX_SMALL_BODY_BYTES) {
+      write(response, bodySize);
+      return;
+    }
+    channel.writeAndFlush(response, channel.voidPromise());
+    if (channel.isActive() && channel.bytesBeforeUnwritable() <= WATER_MARK.high()) {
+      write(Unpooled.EMPTY_BUFFER, bodySize);
+    }
   }
 
   /** {@code bodySize} counts toward the server's limit on unsent responses. */

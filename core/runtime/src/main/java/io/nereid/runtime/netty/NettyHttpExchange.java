@@ -168,8 +168,13 @@ final class NettyHttpExchange implements HttpExchange {
     keepAlive &= !connection.isDraining();
     ResponseFormat.Head head =
         new ResponseFormat.Head(code, headers, contentLength, keepAlive, connection.formatDate());
-    connection.write(format.encodeResponse(head, body), body.length);
+    Object message = format.encodeResponse(head, body);
     status = code;
+    if (contentLength == ResponseFormat.UNKNOWN_LENGTH) {
+      connection.write(message, 0);
+    } else {
+      connection.writeResponse(message, body.length);
+    }
   }
 
   private void complete() {

@@ -131,11 +131,32 @@ public final class NettyHttpServer {
 
   /** Accepts connections until the loop closes. Must be called from outside the event loop. */
   public InetSocketAddress listen(InetSocketAddress address) {
-    Acceptor.Target target = new Acceptor.Target(loop, this::accept, handshakes::isBacklogged);
+    AdmissionQueue.Server server =
+        new AdmissionQueue.Server() {
+          @Override
+          public boolean isBacklogged() {
+            return handshakes.isBacklogged();
+          }
+
+          @Override
+          public int countFreeConnections() {
+            return NettyHttpServer.this.countFreeConnections();
+          }
+
+          @Override
+          public void admit(Channel channel) {
+            Sockets.register(loop, channel, NettyHttpServer.this::accept);
+          }
+        };
     return (InetSocketAddress)
-        Sockets.listen(
-                loop, checkAddress(address), NetUtil.SOMAXCONN, new Acceptor(() -> target, null))
+        new AdmissionQueue(loop, server)
+            .listen(checkAddress(address), NetUtil.SOMAXCONN)
             .localAddress();
+  }
+
+  /** Thread-safe. */
+  int countFreeConnections() {
+    return limits.maxConnections() - connectionCount.get();
   }
 
   /** Lets the connections from {@code sources} start with a PROXY protocol header. */

@@ -65,7 +65,7 @@ class EdgeServerTest {
     ServerTls tls =
         ServerTls.ofGateway(NettyFixture.issue(AUTHORITY, NodeId.ofGateway(0), "127.0.0.1"));
     server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> isProxyTrusted);
-    port = server.listenForVisits(ANY_PORT, false).getPort();
+    port = server.listenForVisits(ANY_PORT).getPort();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.nereid.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -62,7 +63,7 @@ class LoopBalancerTest {
         counts[index]++;
         busyNanos[index] += (long) (load * windowNanos / connectionCount);
       }
-      balancer.endWindow(windowNanos);
+      balancer.endWindow(windowNanos, Duration.ZERO);
     }
     return counts;
   }

@@ -38,6 +38,9 @@ public final class ChainStream {
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 2_000;
 
+  /** A keep-alive that was due during a failover follows before the client's timeout. */
+  private static final Duration KEEP_ALIVE_RETRY_DELAY = Duration.ofSeconds(2);
+
   /** Without {@code x-accel-buffering}, nginx would hold the records back. */
   private static final Map<String, String> HEADERS =
       Map.of("content-type", "application/x-ndjson", "x-accel-buffering", "no");
@@ -84,6 +87,7 @@ public final class ChainStream {
   private final StreamBudget budget;
   private final PushedRecords pushedRecords;
   private Cancellable timer = () -> {};
+  private long writeTime;
   private long nextSequence;
   private long headSequence;
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -136,7 +140,8 @@ public final class ChainStream {
       isStarted = true;
       exchange.startStream(200, HEADERS);
       exchange.setDisconnectListener(this::checkOpen);
-      scheduleKeepAlive();
+      writeTime = context.loop.nanoTime();
+      scheduleKeepAlive(context.keepAliveInterval.toNanos());
     }
     headSequence = Math.max(headSequence, sequence);
     if (record != null && sequence >= nextSequence) {
@@ -170,20 +175,34 @@ public final class ChainStream {
     return !isClosed;
   }
 
-  private void scheduleKeepAlive() {
+  private void scheduleKeepAlive(long delayNanos) {
     long remainingNanos = deadlineNanos - context.loop.nanoTime();
     timer =
         context.loop.schedule(
-            Duration.ofNanos(Math.clamp(remainingNanos, 1, context.keepAliveInterval.toNanos())),
-            () -> {
-              if (checkOpen()) {
-                // A retry delay above its minimum shows that a page cannot be read.
-                if (source.isCurrent() && retryMillis == MIN_RETRY_MILLIS) {
-                  exchange.write(new byte[] {'\n'});
-                }
-                scheduleKeepAlive();
-              }
-            });
+            Duration.ofNanos(Math.clamp(remainingNanos, 1, delayNanos)), this::sendKeepAliveIfDue);
+  }
+
+  /** A record shows as well as a keep-alive that the stream works. */
+  private void sendKeepAliveIfDue() {
+    if (!checkOpen()) {
+      return;
+    }
+    long intervalNanos = context.keepAliveInterval.toNanos();
+    long silenceNanos = context.loop.nanoTime() - writeTime;
+    if (silenceNanos < intervalNanos) {
+      scheduleKeepAlive(intervalNanos - silenceNanos);
+    } else if (source.isCurrent() && retryMillis == MIN_RETRY_MILLIS) {
+      // A retry delay above its minimum would show that a page cannot be read.
+      write(new byte[] {'\n'});
+      scheduleKeepAlive(intervalNanos);
+    } else {
+      scheduleKeepAlive(KEEP_ALIVE_RETRY_DELAY.toNanos());
+    }
+  }
+
+  private void write(byte[] lines) {
+    writeTime = context.loop.nanoTime();
+    exchange.write(lines);
   }
 
   private void sendRecords() {
@@ -261,16 +280,16 @@ public final class ChainStream {
   private void writeRecords(List<?> records, Runnable onEncoded) {
     nextSequence += records.size();
     retryMillis = MIN_RETRY_MILLIS;
-    Consumer<byte[]> write =
+    Consumer<byte[]> send =
         lines -> {
           onEncoded.run();
-          exchange.write(lines);
+          write(lines);
           exchange.runWhenWritable(this::resume);
         };
     if (records.size() <= MAX_INLINE_RECORDS) {
-      write.accept(encodeLines(records));
+      send.accept(encodeLines(records));
     } else {
-      context.loop.compute(() -> encodeLines(records), write);
+      context.loop.compute(() -> encodeLines(records), send);
     }
   }
 

@@ -7,19 +7,24 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Collects the items for each peer into one frame. An urgent item leaves after the loop's current
- * tasks, with all that wait for its peer. Under load the others wait for that, or for the next
- * tick, since a packet costs more than the work of a read (journal/gateway-calls.md). Owned by the
- * event loop.
+ * tasks, with all that wait for its peer. Under load the others wait for that, or for {@link
+ * #MAX_WAIT}, since a packet costs more than the work of a read (journal/gateway-calls.md). Owned
+ * by the event loop.
  */
 public final class Outbox<T> {
-  static final Duration TICK = Duration.ofMillis(10);
+  static final Duration MAX_WAIT = Duration.ofMillis(10);
+
+  /** Frames that are due within this time share a wake-up. */
+  private static final Duration TIMER_SLACK = Duration.ofMillis(1);
 
   /** Below this rate, waiting would add latency and save little. */
-  static final int MIN_ITEMS_PER_TICK = 5;
+  static final int MIN_ITEMS_PER_WAIT = 5;
 
   private static final Duration RATE_WINDOW = Duration.ofMillis(100);
 
@@ -30,10 +35,13 @@ public final class Outbox<T> {
 
   private final EventLoop loop;
   private final BiConsumer<NodeId, List<T>> sender;
-  private final Map<NodeId, Frame> frames = new LinkedHashMap<>();
+
+  /** Oldest first. */
+  private final SequencedMap<NodeId, Frame> frames = new LinkedHashMap<>();
+
   private List<Runnable> producers = new ArrayList<>();
   private boolean isFlushScheduled;
-  private boolean isTickScheduled;
+  private boolean isTimerScheduled;
   private long windowStartTime;
   private long windowItemCount;
   private boolean isBusy;
@@ -51,16 +59,15 @@ public final class Outbox<T> {
     if (frame.byteCount + byteCount > MAX_FRAME_BYTES && !frame.items.isEmpty()) {
       sender.accept(peer, frame.items);
       frame = new Frame();
-      frames.put(peer, frame);
+      frames.putLast(peer, frame);
     }
     frame.items.add(item);
     frame.byteCount += byteCount + ITEM_OVERHEAD_BYTES;
     if (isUrgent || !isBusy) {
       frame.isUrgent = true;
       scheduleFlush();
-    } else if (!isTickScheduled) {
-      isTickScheduled = true;
-      loop.schedule(TICK, this::onTick);
+    } else {
+      scheduleTimer();
     }
   }
 
@@ -80,7 +87,7 @@ public final class Outbox<T> {
   private void countItem() {
     long elapsedNanos = loop.nanoTime() - windowStartTime;
     if (elapsedNanos >= RATE_WINDOW.toNanos()) {
-      isBusy = windowItemCount * TICK.toNanos() >= MIN_ITEMS_PER_TICK * elapsedNanos;
+      isBusy = windowItemCount * MAX_WAIT.toNanos() >= MIN_ITEMS_PER_WAIT * elapsedNanos;
       windowStartTime += elapsedNanos;
       windowItemCount = 0;
     }
@@ -101,18 +108,29 @@ public final class Outbox<T> {
       current.forEach(Runnable::run);
     }
     isFlushScheduled = false;
-    sendFrames(false);
+    sendFrames(frame -> frame.isUrgent);
   }
 
-  private void onTick() {
-    isTickScheduled = false;
-    sendFrames(true);
+  private void scheduleTimer() {
+    if (!isTimerScheduled && !frames.isEmpty()) {
+      isTimerScheduled = true;
+      long delayNanos = frames.firstEntry().getValue().dueTime - loop.nanoTime();
+      loop.schedule(Duration.ofNanos(Math.max(0, delayNanos)), this::flushDueFrames);
+    }
   }
 
-  private void sendFrames(boolean includesAll) {
+  /** A common tick would send each frame after half the time, and so a third more of them. */
+  private void flushDueFrames() {
+    long endTime = loop.nanoTime() + TIMER_SLACK.toNanos();
+    sendFrames(frame -> frame.dueTime - endTime <= 0);
+    isTimerScheduled = false;
+    scheduleTimer();
+  }
+
+  private void sendFrames(Predicate<Frame> isDue) {
     for (var entries = frames.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<NodeId, Frame> entry = entries.next();
-      if (includesAll || entry.getValue().isUrgent) {
+      if (isDue.test(entry.getValue())) {
         sender.accept(entry.getKey(), entry.getValue().items);
         entries.remove();
       }
@@ -121,6 +139,7 @@ public final class Outbox<T> {
 
   private final class Frame {
     final List<T> items = new ArrayList<>();
+    final long dueTime = loop.nanoTime() + MAX_WAIT.toNanos();
     long byteCount;
     boolean isUrgent;
   }

@@ -36,14 +36,8 @@ class OutboxTest {
   }
 
   @Test
-  void underLoadAReadWaitsForAPaymentOrTheTick() {
-    for (int tick = 0; tick < 50; tick++) {
-      for (int count = 0; count < 2 * Outbox.MIN_ITEMS_PER_TICK; count++) {
-        outbox.add(FIRST, "load", 0, true);
-      }
-      simulation.runFor(Outbox.TICK);
-    }
-    frames.clear();
+  void underLoadAReadWaitsForAPaymentOrItsDeadline() {
+    addLoad();
 
     outbox.add(FIRST, "read", 0, false);
     outbox.add(SECOND, "other", 0, false);
@@ -52,8 +46,22 @@ class OutboxTest {
     outbox.add(FIRST, "payment", 0, true);
     simulation.runFor(INSTANT);
     assertThat(frames).containsExactly(new Frame(FIRST, List.of("read", "payment")));
-    simulation.runFor(Outbox.TICK);
+    simulation.runFor(Outbox.MAX_WAIT);
     assertThat(frames).endsWith(new Frame(SECOND, List.of("other")));
+  }
+
+  @Test
+  void eachFrameHasItsOwnDeadline() {
+    addLoad();
+    outbox.add(FIRST, "early", 0, false);
+    simulation.runFor(Outbox.MAX_WAIT.dividedBy(2));
+    outbox.add(SECOND, "late", 0, false);
+    outbox.add(FIRST, "joined", 0, false);
+
+    simulation.runFor(Outbox.MAX_WAIT.dividedBy(2).plus(INSTANT));
+    assertThat(frames).containsExactly(new Frame(FIRST, List.of("early", "joined")));
+    simulation.runFor(Outbox.MAX_WAIT.dividedBy(2));
+    assertThat(frames).endsWith(new Frame(SECOND, List.of("late")));
   }
 
   @Test
@@ -66,5 +74,15 @@ class OutboxTest {
     assertThat(frames)
         .extracting(Frame::items)
         .containsExactly(List.of("before"), List.of("large"), List.of("after"));
+  }
+
+  private void addLoad() {
+    for (int round = 0; round < 50; round++) {
+      for (int count = 0; count < 2 * Outbox.MIN_ITEMS_PER_WAIT; count++) {
+        outbox.add(FIRST, "load", 0, true);
+      }
+      simulation.runFor(Outbox.MAX_WAIT);
+    }
+    frames.clear();
   }
 }
