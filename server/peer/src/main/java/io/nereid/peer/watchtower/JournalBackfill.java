@@ -24,8 +24,10 @@ public final class JournalBackfill {
   private static final Logger LOG = LoggerFactory.getLogger(JournalBackfill.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Limits the reads of the watchtowers, which answer with 2 MiB, to 20 MiB/s. */
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
+
+  /** Limits the reads of the watchtowers. An answer may be small, as at the end of a segment. */
+  private static final long MAX_BYTES_PER_SECOND = 20 << 20;
 
   /** The most that one answer holds. */
   private static final int RANGE_BLOCKS = 1_024;
@@ -114,7 +116,7 @@ public final class JournalBackfill {
     cursors.stream()
         .filter(it -> loop.nanoTime() - it.retryNanos >= 0)
         .max(Comparator.comparingLong(it -> it.time))
-        .ifPresentOrElse(this::queryNext, () -> loop.schedule(BATCH_INTERVAL, this::copyNext));
+        .ifPresentOrElse(this::queryNext, () -> loop.schedule(IDLE_INTERVAL, this::copyNext));
   }
 
   private void queryNext(ZoneCursor cursor) {
@@ -157,11 +159,13 @@ public final class JournalBackfill {
       cursor.time = first.time();
       cursor.startRange(cursor.getFirstHeight() - 1);
     }
-    journal.appendBackfill(payloads, () -> loop.schedule(BATCH_INTERVAL, this::copyNext));
+    long readBytes = blocks.stream().mapToLong(Bytes::size).sum();
+    Duration pause = Duration.ofSeconds(readBytes).dividedBy(MAX_BYTES_PER_SECOND);
+    journal.appendBackfill(payloads, () -> loop.schedule(pause, this::copyNext));
   }
 
   private void retryLater(ZoneCursor cursor) {
     cursor.retryNanos = loop.nanoTime() + RETRY_DELAY.toNanos();
-    loop.schedule(BATCH_INTERVAL, this::copyNext);
+    loop.schedule(IDLE_INTERVAL, this::copyNext);
   }
 }
