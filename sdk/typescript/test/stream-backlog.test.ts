@@ -11,7 +11,8 @@ const LINE_LENGTH = 3000;
 const FORMAT = {
   path: '/credits',
   recordCodec: struct({ sequence: u64 }),
-  verifyRecord: (_: unknown, { sequence }: { sequence: bigint }) => Promise.resolve({ sequence }),
+  verifyRecord: (_: unknown, { sequence }: { sequence: bigint }) =>
+    Promise.resolve({ sequence, time: new Date() }),
 } as unknown as ChainFormat<unknown, ChainEntry>;
 
 /** Opens a stream whose node sends `lineCount` lines, one a chunk, and then throws `error` or stays silent. */

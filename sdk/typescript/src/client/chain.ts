@@ -21,6 +21,7 @@ import { type ChainEntry, type ChainFormat, DEBIT_CHAIN } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
 import { readLineBatches } from './lines.js';
 import type { NodeRequest } from './node-group.js';
+import { StreamLag } from './stream-lag.js';
 import { StreamResumption } from './stream-resumption.js';
 
 export const MAX_PAGE_SIZE = 1000;
@@ -206,13 +207,14 @@ export class Chain<E extends ChainEntry> {
     const cursor = new Cursor(from);
     const monitor = new ConnectionMonitor(onConnectionChange, () => nodes.lastFailure);
     const resumption = new StreamResumption();
+    const lag = new StreamLag();
     try {
       for (let attemptIndex = 0; !isAborted(); attemptIndex++) {
         monitor.startConnecting();
         try {
           const batches = resumption.isResuming
-            ? this.#readStream(cursor, signal)
-            : this.#followChain(cursor, signal);
+            ? this.#readStream(cursor, lag, signal)
+            : this.#followChain(cursor, lag, signal);
           for await (const entries of batches) {
             monitor.acceptAnswer();
             resumption.acceptAnswer();
@@ -283,7 +285,11 @@ export class Chain<E extends ChainEntry> {
   }
 
   /** Catches up with binary pages, which are cheaper to decode, then reads the live stream. */
-  async *#followChain(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
+  async *#followChain(
+    cursor: Cursor,
+    lag: StreamLag,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<readonly E[]> {
     for await (const entries of this.#readPages(cursor.sequence, { signal, resolveDeliveries: false })) {
       // An empty page is no sign of a connection: a gateway serves it from the watchtowers during an outage.
       if (entries.length > 0) yield entries;
@@ -296,13 +302,18 @@ export class Chain<E extends ChainEntry> {
       yield [];
       return;
     }
-    yield* this.#readStream(cursor, signal);
+    yield* this.#readStream(cursor, lag, signal);
   }
 
-  async *#readStream(cursor: Cursor, signal: AbortSignal | undefined): AsyncGenerator<readonly E[]> {
+  async *#readStream(
+    cursor: Cursor,
+    lag: StreamLag,
+    signal: AbortSignal | undefined,
+  ): AsyncGenerator<readonly E[]> {
     const path = `${this.format.path}/stream?from=${cursor.sequence}`;
     const batches = readLineBatches((readSignal) => this.endpoint.streamChunks(path, readSignal), signal);
-    for await (const lines of batches) {
+    lag.recordOpening(performance.now());
+    for await (const { lines, arrivalTime } of batches) {
       const records = decodeAnswer('a stream', () =>
         lines.map((line) => parseJson(this.format.recordCodec, line)),
       );
@@ -311,6 +322,9 @@ export class Chain<E extends ChainEntry> {
       yield await this.#storeEntries(
         entries.map((entry, index) => applyFinalityMark(entry, () => isMarked(index))),
       );
+      const last = entries.at(-1);
+      if (last && lag.recordArrival(last.time, arrivalTime) && this.endpoint.skipStreamGateway())
+        throw new ConnectionError('the gateway delivers entries late');
     }
   }
 

@@ -119,6 +119,13 @@ export class ChannelEndpoint {
     }
   }
 
+  /** Makes the next stream go to another gateway. Returns false if there is none. */
+  skipStreamGateway(): boolean {
+    const hasOther = this.network.topology.gateways.length > 1;
+    if (hasOther) this.#streamNodes.skipNode();
+    return hasOther;
+  }
+
   /** Returns whether another token may succeed, since the clock was wrong or an outage outlasted the token. */
   async #renewToken(error: unknown, rejectedToken: string): Promise<boolean> {
     if (!hasErrorCode(error, 'unauthorized')) return false;

@@ -6,16 +6,17 @@ const MAX_LINE_LENGTH = 1 << 20;
 const MAX_BUFFERED_LENGTH = 2 << 20;
 
 /**
- * Yields the lines that have arrived since the last batch. It reads while the consumer works, since a wallet
- * rewrites its store for each batch, and would fall behind a busy channel with one write for each chunk.
+ * Yields the lines that have arrived since the last batch, and when the last of them did. It reads while
+ * the consumer works, since a wallet rewrites its store for each batch, and would fall behind a busy channel
+ * with one write for each chunk.
  */
 export async function* readLineBatches(
   openChunks: (signal: AbortSignal) => AsyncIterable<Uint8Array>,
   signal: AbortSignal | undefined,
-): AsyncGenerator<string[]> {
+): AsyncGenerator<{ lines: string[]; arrivalTime: number }> {
   const closer = new AbortController();
   const link = linkSignals(signal, closer.signal);
-  const buffer = { batches: [] as string[][], length: 0, isEnded: false };
+  const buffer = { batches: [] as string[][], length: 0, arrivalTime: 0, isEnded: false };
   // The reader waits only for a full buffer, and the consumer for an empty one, so at most one waits.
   let notifyWaiter: (() => void) | undefined;
   const waitForChange = () => new Promise<void>((resolve) => (notifyWaiter = resolve));
@@ -24,6 +25,7 @@ export async function* readLineBatches(
       if (closer.signal.aborted) return;
       if (lines.length > 0 || buffer.batches.length === 0) buffer.batches.push(lines);
       for (const line of lines) buffer.length += line.length;
+      if (lines.length > 0) buffer.arrivalTime = performance.now();
       notifyWaiter?.();
       if (buffer.length >= MAX_BUFFERED_LENGTH) await waitForChange();
     }
@@ -42,7 +44,7 @@ export async function* readLineBatches(
       }
       buffer.length = 0;
       notifyWaiter?.();
-      yield buffer.batches.splice(0).flat();
+      yield { lines: buffer.batches.splice(0).flat(), arrivalTime: buffer.arrivalTime };
     }
     await reading;
   } finally {

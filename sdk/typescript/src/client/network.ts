@@ -35,8 +35,8 @@ export interface ZoneNodes {
 
 /** Allows for one silent node, and then a slow link. */
 const HEAD_TIMEOUT_MILLIS = 15_000;
-/** Two missed keep-alives of a gateway, which are 20 s apart, or three of a replica's 5 s. */
-const STREAM_IDLE_MILLIS = { gateway: 45_000, replica: 15_000 };
+/** A gateway's keep-alive is due after 35 s, and a replica's after 5 s. Reopening takes up to 2 s more. */
+const STREAM_IDLE_MILLIS = { gateway: 42_000, replica: 15_000 };
 /** A gateway holds a request for up to 4 s during an election. */
 const GATEWAY_IDLE_MILLIS = 5000;
 const MAX_SEAL_CHECK_WAIT_MILLIS = 1000;
@@ -61,6 +61,7 @@ export class Network {
   /** Tells a wallet of the payouts that its caller has waited for. */
   readonly paidWithdrawals = new WeakSet<DebitEvidence>();
   readonly #headSources: NodeGroup;
+  readonly #hedging: GroupOptions = { countGateways: () => this.topology.gateways.length };
   readonly #fetch: Fetch;
   readonly #zones: (ZoneNodes | undefined)[] = [];
   #head: ValueOf<typeof AuditedHead> | undefined;
@@ -73,10 +74,14 @@ export class Network {
     this.genesis = genesis;
     this.timeoutMillis = options.timeoutMillis ?? 30_000;
     const createPublicGroup = (...namePrefixes: string[]) =>
-      this.#createGroup(() => [
-        ...topology.listGatewayUrls(),
-        ...namePrefixes.flatMap((prefix) => topology.listNodeUrls(prefix)),
-      ]);
+      this.#createGroup(
+        () => [
+          ...topology.listGatewayUrls(),
+          ...namePrefixes.flatMap((prefix) => topology.listNodeUrls(prefix)),
+        ],
+        undefined,
+        this.#hedging,
+      );
     this.ledger = createPublicGroup('ledger');
     this.watchtowers = createPublicGroup('watchtower-');
     this.#headSources = createPublicGroup('ledger', 'watchtower-');
@@ -161,7 +166,8 @@ export class Network {
             ? topology.gateways.map((gateway) => gateway[field])
             : topology.listNodeUrls(`zone-${zone}-`),
         zone,
-        { onOutage: (signal) => this.#checkSeal(zone, signal) },
+        // All of a lost gateway's streams come back at once, and hedges would double their handshakes.
+        { onOutage: (signal) => this.#checkSeal(zone, signal), ...(field === 'url' && this.#hedging) },
       );
     const replicas = createZoneGroup('url');
     return {
@@ -170,6 +176,7 @@ export class Network {
       watchtowers: this.#createGroup(
         () => [...topology.listGatewayUrls(), ...topology.listWatchtowerUrls(zone)],
         zone,
+        this.#hedging,
       ),
       singleWatchtowers: WATCHTOWER_INDICES.flatMap((index) =>
         [() => topology.listWatchtowerUrls(zone).slice(index, index + 1), () => topology.listGatewayUrls()]

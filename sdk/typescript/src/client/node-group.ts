@@ -2,7 +2,9 @@ import type { Bytes } from '../encoding/bytes.js';
 import { type Codec, decodeVersioned, parseJson } from '../encoding/codec.js';
 import { decodeUtf8 } from '../encoding/primitives.js';
 import { NereidError } from '../errors.js';
+import { COMPACT_PAGE_MEDIA_TYPE } from '../protocol/compact-page.js';
 import { Deadline, sleep } from './deadline.js';
+import { Hedger } from './hedging.js';
 import {
   ApiError,
   collectChunks,
@@ -25,6 +27,8 @@ const OUTAGE_MILLIS = 1000;
 const FAST_RETRY_COUNT = 24;
 /** Each refusal for overload doubles the wait that the node asks for, up to this. */
 const MAX_OVERLOAD_DELAY_MILLIS = 2000;
+/** Pages are shed first and for longest, so their retries would otherwise outnumber payments. */
+const MAX_PAGE_OVERLOAD_DELAY_MILLIS = 8000;
 /** A longer `Retry-After` would outlast a transfer. */
 const MAX_RETRY_AFTER_SECONDS = 30;
 
@@ -37,11 +41,12 @@ function parseRetryAfterMillis(headers: FetchResponse['headers']): number {
 }
 
 /** Returns the least wait after `error`, which ended attempt `attemptIndex`. */
-function computeRequestedMillis(error: Error, attemptIndex: number): number {
+function computeRequestedMillis(error: Error, attemptIndex: number, isPage: boolean): number {
   if (!(error instanceof ApiError)) return headerDelays.get(error) ?? 0;
   const millis = error.body.leaderUrl === undefined ? error.body.retryAfterMillis : 0;
   if (error.code !== 'overloaded') return millis;
-  return Math.max(millis, Math.min(millis * 2 ** Math.min(attemptIndex, 16), MAX_OVERLOAD_DELAY_MILLIS));
+  const maxMillis = isPage ? MAX_PAGE_OVERLOAD_DELAY_MILLIS : MAX_OVERLOAD_DELAY_MILLIS;
+  return Math.max(millis, Math.min(millis * 2 ** Math.min(attemptIndex, 16), maxMillis));
 }
 
 export interface NodeRequest {
@@ -53,6 +58,8 @@ export interface NodeRequest {
   readonly idleTimeoutMillis?: number;
   /** Identifies a node's response if its body may stay empty for long. */
   readonly expectedMediaType?: string;
+  /** Returns false once the request must not be sent to a further node. */
+  readonly canRepeat?: () => boolean;
   /** Receives the headers of each attempt's response. */
   readonly onHeaders?: (headers: FetchResponse['headers']) => void;
 }
@@ -68,6 +75,8 @@ export interface UrlSource {
 
 export interface GroupOptions {
   readonly idleTimeoutMillis?: number;
+  /** Returns how many of the first URLs are gateways, among which a slow request is hedged. */
+  readonly countGateways?: () => number;
   /** Runs before each retry of a lasting failure, and may reject to end the retries. */
   readonly onOutage?: (signal: AbortSignal | undefined) => Promise<void>;
 }
@@ -78,6 +87,7 @@ export class NodeGroup {
   lastFailure: Error | undefined;
   /** False if `fetch` delivers a body only once it is complete. */
   canStream = true;
+  readonly #hedger = new Hedger();
   #index = 0;
   #failingSince = 0;
   #timeoutCount = 0;
@@ -117,7 +127,8 @@ export class NodeGroup {
         // An attempt that the caller's deadline cut short does not explain the timeout.
         if (!request.signal?.aborted) this.reportFailure(error, index);
         if (failure === undefined || !request.signal?.aborted) failure = error;
-        await this.backOff(attemptIndex, failure, request.signal);
+        const isPage = request.headers?.accept === COMPACT_PAGE_MEDIA_TYPE;
+        await this.backOff(attemptIndex, failure, request.signal, isPage);
       }
     }
   }
@@ -125,8 +136,8 @@ export class NodeGroup {
   /** Makes one attempt. After a transient failure, the next attempt goes to another node. */
   async *streamChunks(request: NodeRequest): AsyncGenerator<Uint8Array> {
     if (this.source.listUrls().length === 0) await this.source.discover?.(request.signal);
-    const index = this.#index;
-    const url = `${this.#getUrl(index)}${request.path}`;
+    let index = this.#index;
+    let url = `${this.#getUrl(index)}${request.path}`;
     // If several nodes in turn were too slow, the link is. A handshake shows no progress to wait on.
     const slowLinkMillis = IDLE_TIMEOUT_MILLIS * Math.min(Math.max(this.#timeoutCount - 1, 0), 3);
     const idleMillis =
@@ -138,13 +149,11 @@ export class NodeGroup {
     let headerDelayMillis = 0;
     try {
       idleDeadline.throwIfAborted();
-      const response = await this.fetch(url, {
-        method: request.body === undefined ? 'GET' : 'POST',
-        headers: request.headers ?? {},
-        body: request.body,
-        signal: idleDeadline.signal,
-        redirect: 'error',
-      });
+      const { response, answeringIndex } = await this.#sendRequest(request, index, idleDeadline.signal);
+      if (answeringIndex !== index) {
+        this.#index = index = answeringIndex;
+        url = `${this.#getUrl(index)}${request.path}`;
+      }
       isUnanswered = false;
       request.onHeaders?.(response.headers);
       if (response.status !== 200) headerDelayMillis = parseRetryAfterMillis(response.headers);
@@ -171,13 +180,40 @@ export class NodeGroup {
         );
       } else if (isUnanswered && index === this.#index && performance.now() - startTime >= OUTAGE_MILLIS) {
         // Otherwise calls with short timeouts would never leave a silent node.
-        this.#index = (index + 1) % this.source.listUrls().length;
+        this.skipNode();
       }
       throw error;
     } finally {
       if (!isComplete) idleDeadline.abort();
       idleDeadline.dispose();
     }
+  }
+
+  async #sendRequest(
+    request: NodeRequest,
+    index: number,
+    signal: AbortSignal,
+  ): Promise<{ response: FetchResponse; answeringIndex: number }> {
+    const bindNode = (nodeIndex: number) => (requestSignal: AbortSignal) =>
+      this.fetch(`${this.#getUrl(nodeIndex)}${request.path}`, {
+        method: request.body === undefined ? 'GET' : 'POST',
+        headers: request.headers ?? {},
+        body: request.body,
+        signal: requestSignal,
+        redirect: 'error',
+      });
+    const gatewayCount = this.options.countGateways?.() ?? 0;
+    if (gatewayCount < 2 || index >= gatewayCount || hasErrorCode(this.lastFailure, 'overloaded'))
+      return { response: await bindNode(index)(signal), answeringIndex: index };
+    const nextIndex = (index + 1) % gatewayCount;
+    const selectHedge = () => (request.canRepeat?.() === false ? undefined : bindNode(nextIndex));
+    const { response, isHedge } = await this.#hedger.sendHedged(bindNode(index), selectHedge, signal);
+    return { response, answeringIndex: isHedge ? nextIndex : index };
+  }
+
+  /** Makes the next request go to another node. */
+  skipNode(): void {
+    this.#index = (this.#index + 1) % Math.max(this.source.listUrls().length, 1);
   }
 
   reportSuccess(): void {
@@ -201,13 +237,18 @@ export class NodeGroup {
   }
 
   /** Waits before the next attempt: exponentially longer, or one to two times what the node asked for. */
-  async backOff(attemptIndex: number, error: Error, signal: AbortSignal | undefined): Promise<void> {
+  async backOff(
+    attemptIndex: number,
+    error: Error,
+    signal: AbortSignal | undefined,
+    isPage = false,
+  ): Promise<void> {
     if (this.lastFailure && performance.now() - this.#failingSince >= OUTAGE_MILLIS) {
       if (this.#hasUnreachableNode) this.source.refresh?.(signal);
       await this.options.onOutage?.(signal);
     }
     const delayMillis = attemptIndex < FAST_RETRY_COUNT ? Math.min(2 ** attemptIndex, 250) : 1000;
-    const requestedMillis = computeRequestedMillis(error, attemptIndex) * (1 + Math.random());
+    const requestedMillis = computeRequestedMillis(error, attemptIndex, isPage) * (1 + Math.random());
     await sleep(Math.max(delayMillis * (0.5 + Math.random() / 2), requestedMillis), signal, error);
   }
 

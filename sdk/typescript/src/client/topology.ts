@@ -6,11 +6,12 @@ import { computeNetworkId } from '../protocol/hashes.js';
 import { Genesis } from '../protocol/ledger-types.js';
 import { encodeMessage, Tag } from '../protocol/messages.js';
 import { runWithDeadline } from './deadline.js';
+import { shuffleGateways } from './gateway-order.js';
 import { type Fetch, hasErrorCode } from './http.js';
 import { NodeGroup, type UrlSource } from './node-group.js';
 
 const Topology = struct({
-  nodes: list(struct({ name: text, url: text })),
+  nodes: list(struct({ name: text, url: text, host: optional(text), site: optional(text) })),
   zoneWatchtowers: list(list(text)),
   gateways: optional(list(struct({ url: text, streamUrl: text }))),
 });
@@ -70,7 +71,7 @@ export class TopologyFollower {
       ...this.listNodeUrls('watchtower-'),
       ...this.listNodeUrls('ledger'),
     ];
-    this.#sources = new NodeGroup({ listUrls }, fetch);
+    this.#sources = new NodeGroup({ listUrls }, fetch, { countGateways: () => this.gateways.length });
   }
 
   /** Includes a zone that is being added, which the ledger has not registered yet. */
@@ -176,9 +177,7 @@ export class TopologyFollower {
   }
 
   #shuffleGateways(): void {
-    this.gateways = (this.options.useGateways === false ? [] : (this.#config.topology.gateways ?? []))
-      .map((gateway) => ({ gateway, rank: Math.random() }))
-      .sort((first, second) => first.rank - second.rank)
-      .map(({ gateway }) => gateway);
+    const { gateways = [], nodes } = this.#config.topology;
+    this.gateways = this.options.useGateways === false ? [] : shuffleGateways(gateways, nodes);
   }
 }

@@ -215,12 +215,14 @@ export class PaymentQueue {
     let debitedCount = 0;
     for (let retryIndex = 0; debitedCount < batch.length; retryIndex++) {
       const entries = batch.slice(debitedCount);
-      if (entries.some(({ call, attempt }) => call.isSettled || attempt.state === 'abandoned')) return;
+      const canRepeat = () =>
+        !entries.some(({ call, attempt }) => call.isSettled || attempt.state === 'abandoned');
+      if (!canRepeat()) return;
       const unsent = entries.map(({ attempt }) => attempt).filter(({ state }) => state === 'unsent');
       for (const attempt of unsent) attempt.state = 'sent';
       try {
         const submissions = entries.map(({ attempt }) => attempt.submission);
-        for await (const decisions of submitBatch(submissions, context)) {
+        for await (const decisions of submitBatch(submissions, { ...context, canRepeat })) {
           for (const decision of decisions) {
             const entry = batch[debitedCount] as BatchEntry;
             if (this.#applyDecision(entry, decision)) remainingCalls.delete(entry.call);

@@ -23,6 +23,8 @@ export interface BatchContext {
   readonly replicas: NodeGroup;
   readonly verifier: Verifier;
   readonly signal: AbortSignal;
+  /** Returns false once the batch must not be sent to a further gateway. */
+  readonly canRepeat?: () => boolean;
 }
 
 /**
@@ -44,13 +46,14 @@ export async function* submitBatch(
 
 async function* readDecisions(
   submissions: readonly Submission[],
-  { replicas, verifier, signal }: BatchContext,
+  { replicas, verifier, signal, canRepeat }: BatchContext,
 ): AsyncGenerator<Decision[]> {
   const chunks = replicas.streamChunks({
     path: '/v1/transfers/batch',
     headers: { 'content-type': BINARY_MEDIA_TYPE },
     body: encodeVersioned(list(Submission), submissions),
     signal,
+    canRepeat,
   });
   // Outcomes arrive in any order, and are verified concurrently.
   const decisions = new Map<number, Promise<Decision>>();

@@ -96,6 +96,26 @@ class GatewayFailoverTest extends GatewayFixture {
   }
 
   @Test
+  void partlyAnsweredBatchEndsAfterAChangeOfLeaderAlthoughItsRecipientStaysStalled() {
+    List<Submission> batch = shopper.signPipeline(List.of(new Account(cluster, 0, 0), merchant), 1);
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    cluster.waitForLeader(1);
+    simulation.runFor(Duration.ofSeconds(1));
+    cluster.listWatchtowers(1).forEach(Host::pause);
+    CompletableFuture<List<Outcome>> response = shopper.sendBatch(GATEWAY, batch);
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(response).isNotDone();
+
+    leader.crash();
+    // An election, and the 2 s after which a leader reports a transfer as pending.
+    simulation.runFor(Duration.ofMillis(2_500));
+
+    assertThat(response).isDone();
+    assertThat(response.join())
+        .hasExactlyElementsOfTypes(Outcome.Final.class, Outcome.Pending.class);
+  }
+
+  @Test
   void watchtowersServeHistoryWhileTheReplicasAreCutOffFromThem() {
     payInOneBatch(merchant, 1);
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class ChainFeed<R> implements AutoCloseable {
 
   private final List<R> unverified = new ArrayList<>();
   private final Deque<CompletableFuture<List<R>>> prefetchedPages = new ArrayDeque<>();
+  private final StreamLag lag = new StreamLag();
   private long nextSequence;
   private long headSequence;
   private @Nullable Hash priorHash;
@@ -220,6 +222,7 @@ public final class ChainFeed<R> implements AutoCloseable {
 
   private void openStream() {
     emptyStreamCount++;
+    lag.recordOpening(getMonotonicMillis());
     stream =
         reader.openStream(chain, getReadSequence(), this::acceptStreamed, this::reconnectLater);
   }
@@ -238,8 +241,17 @@ public final class ChainFeed<R> implements AutoCloseable {
         || laggingRecordCount >= PAGE_SIZE) {
       laggingRecordCount = 0;
       closeStream();
+    } else if (lag.recordArrival(
+            chain.getTime(records.get(records.size() - 1)), getMonotonicMillis())
+        && stream instanceof StreamCall call
+        && call.tryLeaveGateway()) {
+      stream = null;
     }
     fillBuffer();
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
   }
 
   private void reconnectLater() {

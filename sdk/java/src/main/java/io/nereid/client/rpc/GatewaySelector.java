@@ -40,9 +40,10 @@ final class GatewaySelector extends ServerSelector {
         .orElse(url);
   }
 
+  /** A keep-alive is due after 35 s. With its random delay, a stream is open again within 45 s. */
   @Override
-  public Duration getKeepAliveInterval() {
-    return Duration.ofSeconds(20);
+  public Duration getStreamTimeout() {
+    return Duration.ofSeconds(42);
   }
 
   /** An exit must reach the fallback nodes soon, past any number of failed gateways. */
@@ -57,7 +58,7 @@ final class GatewaySelector extends ServerSelector {
 
   /** Only if the next server is another gateway. */
   @Override
-  boolean hedgesConnections() {
+  boolean allowsHedging() {
     int index = getUrls().indexOf(getUrl());
     return index + 1 < topology.getGateways().size()
         || (index > 0 && getUrls().size() == topology.getGateways().size());

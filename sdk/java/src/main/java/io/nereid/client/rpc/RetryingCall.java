@@ -2,6 +2,7 @@ package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.CompactPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
@@ -43,6 +44,9 @@ final class RetryingCall<T> {
    */
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
+  /** Pages are shed first and for longest, so their retries would otherwise outnumber payments. */
+  private static final int MAX_PAGE_OVERLOAD_DELAY_MILLIS = 8_000;
+
   /**
    * A gateway that is slow to answer a handshake is likely short of CPU, and would be as slow with
    * the payment. After this time the call also asks the next gateway, and the client stays with the
@@ -75,6 +79,10 @@ final class RetryingCall<T> {
 
   private Cancellable hedgeTimer = () -> {};
   private boolean isHedged;
+
+  /** The connected server whose silence caused a hedge. A call has at most one. */
+  private @Nullable String silentUrl;
+
   private int failureCount;
   private int overloadCount;
 
@@ -97,7 +105,7 @@ final class RetryingCall<T> {
   @SuppressWarnings("FutureReturnValueIgnored") // Cancellation cannot fail.
   CompletableFuture<T> start(Duration timeout) {
     deadlineTimer = loop.schedule(timeout, () -> failWithTimeout(timeout));
-    if (!http.isConnected(servers.getUrl()) && servers.hedgesConnections()) {
+    if (!http.isConnected(servers.getUrl()) && servers.allowsHedging()) {
       scheduleHedge(FIRST_HEDGE_DELAY);
     }
     sendAttempt();
@@ -131,7 +139,7 @@ final class RetryingCall<T> {
   /** After any failure, the retries decide instead. */
   private void hedgeConnection() {
     if (failureCount > 0
-        || !servers.hedgesConnections()
+        || !servers.allowsHedging()
         || attemptsByUrl.keySet().stream().anyMatch(http::isConnected)) {
       return;
     }
@@ -186,8 +194,22 @@ final class RetryingCall<T> {
     Attempt selected = attemptsByUrl.get(servers.getUrl());
     if (selected != null && !selected.isArriving()) {
       servers.reportSlow(selected.url);
+      hedgeIfSilent(selected);
     }
     sendAttempt();
+  }
+
+  /** Selects the next gateway once, unless the call was told to back off. */
+  private void hedgeIfSilent(Attempt attempt) {
+    if (silentUrl == null
+        && overloadCount == 0
+        && attempt.isSilentFor(servers.getHedgeDelay())
+        && servers.allowsHedging()
+        && http.isConnected(attempt.url)) {
+      silentUrl = attempt.url;
+      isHedged = true;
+      servers.skipServer(attempt.url);
+    }
   }
 
   private void scheduleRetry(String url, String failure, int retryAfterMillis) {
@@ -206,7 +228,11 @@ final class RetryingCall<T> {
   /** Counts a refusal for overload, and returns the least wait after it. */
   private int recordOverload(int requestedMillis) {
     long doubled = (long) requestedMillis << Math.min(overloadCount++, Short.SIZE);
-    return Math.max(requestedMillis, (int) Math.min(doubled, MAX_OVERLOAD_DELAY_MILLIS));
+    int maxMillis =
+        CompactPage.CONTENT_TYPE.equals(request.headers().get("accept"))
+            ? MAX_PAGE_OVERLOAD_DELAY_MILLIS
+            : MAX_OVERLOAD_DELAY_MILLIS;
+    return Math.max(requestedMillis, (int) Math.min(doubled, maxMillis));
   }
 
   private void setTimer(Duration delay, Runnable task) {
@@ -221,7 +247,8 @@ final class RetryingCall<T> {
         BodyReader.buffer(body -> Json.decode(body, ApiError.class));
     private @Nullable BodyReader<T> reader;
     private Cancellable exchange = () -> {};
-    private long lastActivityTime = loop.nanoTime();
+    private final long startTime = loop.nanoTime();
+    private long lastActivityTime = startTime;
     private int status;
     private int retryAfterMillis;
 
@@ -259,6 +286,8 @@ final class RetryingCall<T> {
         } else {
           T value = reader.finish();
           servers.select(url);
+          servers.recordAnswer(
+              Duration.ofNanos(loop.nanoTime() - startTime), url.equals(silentUrl));
           servers.setRefused(false);
           result.complete(value);
         }

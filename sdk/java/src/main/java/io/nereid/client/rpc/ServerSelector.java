@@ -1,12 +1,17 @@
 package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.runtime.Cancellable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses among servers that give equivalent answers. Owned by the event loop. */
 public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
+  /** Far above a payment's latency even in an election, and leaves 0.6 s of 2 s for the hedge. */
+  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(1_400);
+
   private final String name;
   private final UrlSource source;
 
@@ -14,6 +19,8 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   private List<String> urls = List.of();
 
   private int index;
+  private Duration hedgeDelay = MIN_HEDGE_DELAY;
+  private final List<Runnable> selectionListeners = new ArrayList<>();
 
   /** {@code name} identifies the group in error messages. */
   public ServerSelector(String name, List<String> urls, int initialIndex) {
@@ -50,9 +57,22 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     return getUrl();
   }
 
-  /** Returns the longest interval between the keep-alives of a stream. */
-  public Duration getKeepAliveInterval() {
-    return Duration.ofSeconds(5);
+  /** Returns the silence after which a stream is lost: two missed keep-alives of a node. */
+  public Duration getStreamTimeout() {
+    return Duration.ofMillis(11_250);
+  }
+
+  /** Runs {@code listener} whenever a call selects another server. It must not call back. */
+  final Cancellable addSelectionListener(Runnable listener) {
+    selectionListeners.add(listener);
+    return () -> selectionListeners.remove(listener);
+  }
+
+  private void setIndex(int selected) {
+    if (selected != index) {
+      index = selected;
+      selectionListeners.forEach(Runnable::run);
+    }
   }
 
   /** Returns the delays between the attempts of a call. */
@@ -64,7 +84,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
   public final boolean select(@Nullable String url) {
     int found = url == null ? -1 : getUrls().indexOf(url);
     if (found >= 0) {
-      index = found;
+      setIndex(found);
     }
     return found >= 0;
   }
@@ -77,7 +97,7 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
 
   final void skipServer(String url) {
     if (url.equals(getUrl())) {
-      index = (index + 1) % urls.size();
+      setIndex((index + 1) % urls.size());
     }
   }
 
@@ -110,9 +130,23 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     return true;
   }
 
-  /** Returns whether a request should leave a server whose first connection is slow. */
-  boolean hedgesConnections() {
+  /** Returns whether a request that is slow here should also go to the next server. */
+  boolean allowsHedging() {
     return false;
+  }
+
+  /** Returns how long a connected server may stay silent before a request is hedged. */
+  final Duration getHedgeDelay() {
+    return hedgeDelay;
+  }
+
+  /** A hedge that lost shows a slow zone or link, so the delay doubles until an answer is fast. */
+  final void recordAnswer(Duration latency, boolean hasLostHedge) {
+    if (hasLostHedge) {
+      hedgeDelay = hedgeDelay.multipliedBy(2);
+    } else if (latency.compareTo(MIN_HEDGE_DELAY) < 0) {
+      hedgeDelay = MIN_HEDGE_DELAY;
+    }
   }
 
   /** Reports that a call's timeout ended its unanswered request to {@code url}. */

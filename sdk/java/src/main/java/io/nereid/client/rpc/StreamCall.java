@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * One stream of lines from the selected server. It ends with any failure, after two missed
- * keep-alives, and when another server is selected. Owned by the event loop.
+ * One stream of lines from the selected server. It ends with any failure, after a missed
+ * keep-alive, and when it is idle while another server is selected. Owned by the event loop.
  */
 final class StreamCall implements HttpClient.Listener, Cancellable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -23,7 +23,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   enum EndReason {
     /** The server ended a working stream, as it does when the token expires. */
     EXPIRED,
-    /** The connection broke, or could not be opened. */
+    /** The connection broke, could not be opened, or went silent. */
     DISCONNECTED,
     /** The server is overloaded, or cannot reach the zone. */
     UNAVAILABLE,
@@ -36,8 +36,9 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private final FrameReader lines;
   private final Runnable onClose;
   private final Cancellable exchange;
-  private final Cancellable timer;
+  private final Cancellable selectionListener;
   private final long startTime;
+  private Cancellable timer;
   private long lastActivityTime;
   private boolean wasOpened;
   private EndReason endReason = EndReason.OTHER;
@@ -55,7 +56,8 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     this.startTime = loop.nanoTime();
     this.lastActivityTime = startTime;
     this.exchange = group.http().send(servers.getStreamUrl(), request, MAX_DURATION, this);
-    this.timer = loop.scheduleRepeating(CHECK_INTERVAL, this::checkSilence);
+    this.timer = loop.schedule(CHECK_INTERVAL, this::checkSilence);
+    this.selectionListener = servers.addSelectionListener(() -> scheduleCheck(CHECK_INTERVAL));
   }
 
   @Override
@@ -93,6 +95,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     isClosed = true;
     exchange.cancel();
     timer.cancel();
+    selectionListener.cancel();
   }
 
   /** Returns true if the server has accepted the request, even if the stream has ended since. */
@@ -114,6 +117,16 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     servers.reportFailure(url);
   }
 
+  /** Ends the stream, and selects the next gateway, if there is one. */
+  boolean tryLeaveGateway() {
+    boolean hasOther = servers.allowsHedging();
+    if (hasOther) {
+      cancel();
+      servers.skipServer(url);
+    }
+    return hasOther;
+  }
+
   private void close(EndReason reason) {
     if (!isClosed) {
       endReason = reason;
@@ -123,17 +136,28 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   }
 
   private void checkSilence() {
-    long silence = loop.nanoTime() - lastActivityTime;
-    if (silence < CHECK_INTERVAL.toNanos()) {
-      return;
-    }
-    if (!url.equals(servers.getUrl())) {
+    Duration silence = Duration.ofNanos(loop.nanoTime() - lastActivityTime);
+    Duration remaining = servers.getStreamTimeout().minus(silence);
+    boolean isSelected = url.equals(servers.getUrl());
+    boolean isIdle = silence.compareTo(CHECK_INTERVAL) >= 0;
+    if (isIdle && !isSelected) {
       close(EndReason.OTHER);
-    } else if (silence > servers.getKeepAliveInterval().multipliedBy(9).dividedBy(4).toNanos()) {
+    } else if (remaining.isNegative() || remaining.isZero()) {
       reportFailure();
-      close(EndReason.OTHER);
+      close(EndReason.DISCONNECTED);
+    } else if (isSelected && servers instanceof GatewaySelector) {
+      // A process may hold thousands of idle streams, and a gateway has no leader to look for.
+      scheduleCheck(remaining);
     } else {
-      servers.reportSlow(url);
+      scheduleCheck(CHECK_INTERVAL);
+      if (isIdle) {
+        servers.reportSlow(url);
+      }
     }
+  }
+
+  private void scheduleCheck(Duration delay) {
+    timer.cancel();
+    timer = loop.schedule(delay, this::checkSilence);
   }
 }

@@ -2,14 +2,12 @@ package io.nereid.client.rpc;
 
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.SignedTopology;
-import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,10 +36,7 @@ public final class TopologyFollower {
 
   private volatile Topology topology;
 
-  /**
-   * In a random order, so that the clients of a lost gateway spread over all others. Every group
-   * uses this order, so that they share connections.
-   */
+  /** Every group uses this order, so that they share connections. */
   private List<Topology.Endpoint> gateways;
 
   private long revision;
@@ -53,7 +48,7 @@ public final class TopologyFollower {
     this.loop = loop;
     this.genesis = genesis;
     this.topology = topology;
-    this.gateways = shuffleGateways(topology, loop);
+    this.gateways = GatewayOrder.shuffleGateways(topology, loop.getRandom());
     this.refreshExpiry = Deadline.after(loop, Duration.ZERO);
     this.headSources = createSources(http, NodeId.Role.LEDGER, NodeId.Role.WATCHTOWER);
     this.topologySources = createSources(http, NodeId.Role.WATCHTOWER, NodeId.Role.LEDGER);
@@ -147,7 +142,7 @@ public final class TopologyFollower {
     signed.verify(genesis);
     if (signed.terms().revision() > revision) {
       topology = Topology.fromSigned(signed);
-      gateways = shuffleGateways(topology, loop);
+      gateways = GatewayOrder.shuffleGateways(topology, loop.getRandom());
       revision = signed.terms().revision();
       if (listener != null) {
         listener.accept(signed);
@@ -166,11 +161,5 @@ public final class TopologyFollower {
                             .map(name -> topology.getNode(name).url()))
                     .toList());
     return new ServerGroup(loop, http, new ServerSelector("the network", urls, 0));
-  }
-
-  private static List<Topology.Endpoint> shuffleGateways(Topology topology, EventLoop loop) {
-    List<Topology.Endpoint> gateways = new ArrayList<>(topology.listGateways());
-    Backports.shuffle(gateways, loop.getRandom());
-    return gateways;
   }
 }

@@ -47,6 +47,7 @@ final class Exchange implements HttpClient.Listener {
       int zone,
       WireFormat format,
       SubmitterObserver observer,
+      GatewayMonitor gateways,
       Owner owner) {}
 
   /** A decoded frame. {@code valid} is whether the keys known at that time verified it. */
@@ -140,6 +141,7 @@ final class Exchange implements HttpClient.Listener {
 
   @Override
   public void onData(byte[] data) {
+    context.gateways().recordInput(url, loop.nanoTime() - lastActivityTime);
     lastActivityTime = loop.nanoTime();
     try {
       if (bufferedBody == null) {

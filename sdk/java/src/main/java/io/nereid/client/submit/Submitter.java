@@ -7,7 +7,6 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpClient;
@@ -18,8 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Submits many owners' transfers in batches, and resubmits each until its outcome is verified or
@@ -38,8 +36,8 @@ public final class Submitter {
   private final HttpClient http;
   private final SubmitterOptions options;
   private final SubmitterObserver observer;
-  private final @Nullable ZoneSubmitter[] submitters;
-  private final List<BacklogMonitor> backlogs;
+  private final Map<Integer, ZoneSubmitter> submittersByZone = new ConcurrentHashMap<>();
+  private final GatewayMonitor gateways;
 
   public Submitter(
       NetworkClient network,
@@ -50,10 +48,7 @@ public final class Submitter {
     this.http = http;
     this.options = options;
     this.observer = observer;
-    this.submitters = new ZoneSubmitter[Genesis.MAX_ZONES];
-    long now = network.getLoop().nanoTime();
-    this.backlogs =
-        Stream.generate(() -> new BacklogMonitor(now)).limit(submitters.length).toList();
+    this.gateways = new GatewayMonitor(network.getLoop(), http);
   }
 
   public NetworkClient getNetwork() {
@@ -66,12 +61,13 @@ public final class Submitter {
    * signed transfer blocks its sender's later ones until it has an outcome. Thread-safe.
    */
   public boolean isBacklogged(int zone) {
-    return backlogs.get(network.requireZone(zone)).isBacklogged();
+    ZoneSubmitter zoneSubmitter = submittersByZone.get(network.requireZone(zone));
+    return zoneSubmitter != null && zoneSubmitter.isBacklogged();
   }
 
   /** Returns why the latest unsuccessful request to {@code zone} failed. */
   public String getLastFailure(int zone) {
-    ZoneSubmitter zoneSubmitter = submitters[network.requireZone(zone)];
+    ZoneSubmitter zoneSubmitter = submittersByZone.get(network.requireZone(zone));
     return zoneSubmitter == null ? "nothing was submitted" : zoneSubmitter.getLastFailure();
   }
 
@@ -79,12 +75,10 @@ public final class Submitter {
   public Handle submit(Submission submission, Duration timeout, OutcomeListener listener) {
 
     int zone = network.requireZone(submission.terms().sender().zone());
-    ZoneSubmitter zoneSubmitter = submitters[zone];
-    if (zoneSubmitter == null) {
-      zoneSubmitter = new ZoneSubmitter(network, http, zone, options, backlogs.get(zone), observer);
-      submitters[zone] = zoneSubmitter;
-    }
-    return zoneSubmitter.submit(submission, timeout, listener);
+    return submittersByZone
+        .computeIfAbsent(
+            zone, unused -> new ZoneSubmitter(network, http, zone, options, gateways, observer))
+        .submit(submission, timeout, listener);
   }
 
   /**

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,18 +84,23 @@ final class ZoneSubmitter implements Exchange.Owner {
       HttpClient http,
       int zone,
       SubmitterOptions options,
-      BacklogMonitor backlog,
+      GatewayMonitor gateways,
       SubmitterObserver observer) {
     this.loop = network.getLoop();
     this.http = http;
     this.leader = network.getZone(zone).getServers().selector();
     this.options = options;
-    this.backlog = backlog;
-    this.context = new Exchange.Context(network, zone, options.format(), observer, this);
+    this.backlog = new BacklogMonitor(loop.nanoTime());
+    this.context = new Exchange.Context(network, zone, options.format(), observer, gateways, this);
     this.window = options.maxInFlight();
     this.lastSendTime = loop.nanoTime();
     this.lastOutcomeTime = lastSendTime;
     this.resumeTime = lastSendTime;
+  }
+
+  /** Thread-safe. */
+  boolean isBacklogged() {
+    return backlog.isBacklogged();
   }
 
   String getLastFailure() {
@@ -264,6 +270,7 @@ final class ZoneSubmitter implements Exchange.Owner {
       expireTransfers();
     }
     backlog.update(loop.nanoTime(), unfinishedCount);
+    leaveSilentGateway();
     // A leader that has just answered another request is slow at worst, and needs no probe.
     boolean isSilent = loop.nanoTime() - lastOutcomeTime >= SLOW_NANOS;
     for (Exchange exchange : List.copyOf(exchanges)) {
@@ -271,13 +278,30 @@ final class ZoneSubmitter implements Exchange.Owner {
         continue;
       }
       if (!exchange.url.equals(leader.getUrl())) {
-        exchange.abort("the replica is silent, and another one is selected");
+        exchange.abort("the server is silent, and another one is selected");
       } else if (isSilent) {
         leader.reportSlow(exchange.url);
       }
     }
     requestFlush();
     scheduleCheck();
+  }
+
+  private void leaveSilentGateway() {
+    if (context.network().getTopology().listGateways().size() < 2) {
+      return;
+    }
+    String url = leader.getUrl();
+    LongSummaryStatistics silences =
+        exchanges.stream()
+            .filter(exchange -> exchange.url.equals(url))
+            .mapToLong(Exchange::getSilenceNanos)
+            .summaryStatistics();
+    if (silences.getMax() >= SLOW_NANOS
+        && context.gateways().checkSilence(url, (int) silences.getCount(), silences.getMax())) {
+      lastFailure = url + ": the gateway is silent";
+      leader.reportFailure(url);
+    }
   }
 
   private void expireTransfers() {

@@ -57,7 +57,7 @@ class HedgingTest {
   @Test
   void waitsForASlowAnswerOnAnOpenConnection() {
     fetch(20);
-    fetch(3_000);
+    fetch(1_300);
 
     assertThat(requestedUrls).containsExactly(requestedUrls.get(0), requestedUrls.get(0));
   }
@@ -65,9 +65,35 @@ class HedgingTest {
   @Test
   void waitsForASlowFirstAnswerAfterAQuickHandshake() {
     loop.schedule(Duration.ofMillis(20), () -> connectedUrls.add(requestedUrls.getFirst()));
-    fetch(3_000);
+    fetch(1_300);
 
     assertThat(requestedUrls).hasSize(1);
+  }
+
+  @Test
+  void leavesAConnectedGatewayThatWentSilentWithinTwoSeconds() {
+    fetch(20);
+    Duration elapsed = fetch(60_000, 100);
+    fetch(20);
+
+    assertThat(elapsed).isLessThan(Duration.ofSeconds(2));
+    assertThat(requestedUrls.get(3))
+        .isEqualTo(requestedUrls.get(2))
+        .isNotEqualTo(requestedUrls.get(1));
+  }
+
+  @Test
+  void hedgesTwiceInAllWhileEveryAnswerIsSlow() {
+    fetch(20);
+    fetch(4_500, 4_500);
+    fetch(4_500, 4_500);
+    for (int call = 0; call < 10; call++) {
+      fetch(4_500);
+    }
+    assertThat(requestedUrls).hasSize(15);
+
+    fetch(20);
+    assertThat(fetch(60_000, 100)).isLessThan(Duration.ofSeconds(2));
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.nereid.client.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.CompactPage;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HandshakeException;
@@ -26,6 +28,7 @@ class RetryingCallTest {
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addClient("client", _ -> {}).getLoop();
+  private HttpRequest request = HttpRequest.ofGet("/");
   private int requestCount;
 
   @Test
@@ -56,6 +59,18 @@ class RetryingCallTest {
       assertThat(waits.get(index)).isBetween(minimum, 2 * minimum);
     }
     assertThat(waits.subList(3, waits.size())).hasSizeGreaterThan(5).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void repeatsAShedPageAtMostEightTimesIn30Seconds() {
+    request =
+        new HttpRequest(
+            "GET", "/", Map.of(), Map.of("accept", CompactPage.CONTENT_TYPE), Bytes.EMPTY);
+    byte[] refusal = Json.encode(ApiError.ofRetryable(ErrorCode.OVERLOADED, "busy", 250));
+
+    assertThat(measureWaitMillis(429, "1", refusal))
+        .hasSizeBetween(5, 8)
+        .anyMatch(it -> it > 4_000);
   }
 
   @Test
@@ -92,7 +107,7 @@ class RetryingCallTest {
         };
     CompletableFuture<Integer> result =
         ServerGroup.ofUrl(loop, http, "http://server.invalid")
-            .fetch(HttpRequest.ofGet("/"), bytes -> bytes.length, Duration.ofSeconds(30));
+            .fetch(request, bytes -> bytes.length, Duration.ofSeconds(30));
     simulation.runUntil(result::isDone, Duration.ofSeconds(31));
     return IntStream.range(1, times.size())
         .mapToObj(index -> (times.get(index) - times.get(index - 1)) / 1_000_000)

@@ -1,0 +1,44 @@
+package io.nereid.client.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.NodeId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GatewayOrderTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void startsAnywhereAndContinuesInAnotherSiteOrOnAnotherHost(boolean hasSites) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (int index = 0; index < 9; index++) {
+      String host = "host-" + (hasSites ? index : index / 3);
+      String url = "https://gateway-" + index + ".invalid";
+      nodes.add(
+          new Topology.Node(NodeId.ofGateway(index), host, 1, url, url)
+              .withSite(hasSites ? "site-" + index / 3 : null));
+    }
+    List<Topology.Endpoint> endpoints = new Topology(nodes, List.of()).listNodeEndpoints();
+    Topology topology = new Topology(nodes, List.of(), endpoints);
+    Random random = new Random(1);
+    Set<Topology.Endpoint> firstChoices = new HashSet<>();
+
+    for (int client = 0; client < 200; client++) {
+      List<Topology.Endpoint> order = GatewayOrder.shuffleGateways(topology, random);
+      firstChoices.add(order.get(0));
+      assertThat(order).containsExactlyInAnyOrderElementsOf(endpoints);
+      for (int index = 1; index < 6; index++) {
+        assertThat(endpoints.indexOf(order.get(index)) / 3)
+            .isNotEqualTo(endpoints.indexOf(order.get(index - 1)) / 3);
+      }
+    }
+
+    assertThat(firstChoices).hasSameSizeAs(endpoints);
+  }
+}
