@@ -1,4 +1,4 @@
-# A replaced replica process that resumes can lose commits (partly open)
+# A replaced replica process that resumes can lose commits
 
 Found by a model-run review of [overlapping processes](bug-restart-record-loses-commits.md). Shown in the simulator, also on dceecdca, and not tried on real processes.
 
@@ -7,15 +7,11 @@ with B that lacks those commits. `operator replace` revokes X's certificate, whi
 
 **Cause.** `StartupGuard` runs once for each process. X had passed it, so it only renewed its sessions.
 
-**Fixed for a process that had a session with B.** Once Y has used its token, B refuses a probe that carries an earlier token of another incarnation, also if B has restarted since X's session.
-X gets `Superseded`, and starts its log again with the guard. Without an overlap, the rule refuses only the delayed probes of processes that have ended, since those cannot use a new token.
+**A partial fix with session tokens.** Once Y had used its token, B refused a probe with an earlier one. B still took X for a new process if X had paused during its start,
+or if B was cut off between its reply to Y and Y's next message. Refusing X as soon as Y had probed would have let a delayed probe of a dead process restart the live one.
 
-**Open.** B takes X for a new process if X never had its token: X paused during its start, after A's reply, or it joined after a clean shutdown and never reached B.
-B also accepts X if it was cut off between its reply to Y and Y's next message.
+**Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), which both peers sync and every message carries. X is refused, and starts its log again with a higher number.
 
-**Rejected.** Refusing X as soon as Y has probed covers the last case. But a delayed probe of a dead process would then restart the live one, which waits if a peer is down.
-A complete fix needs incarnation numbers that a quorum stores and that every vote and acknowledgement carries.
+**Tests.** `OverlappingProcessesTest`, `MembershipTest` and `RandomMembershipTest`.
 
-**Tests.** `OverlappingProcessesTest.keepsTheCommitsOfAReplacementAfterTheReplacedProcessResumes`. `keepsTheCommitsOfAReplacementAfterAStartingProcessResumes` is expected to fail.
-
-**Cost.** One message in peer protocol 3. A refused process of dceecdca does not get it, and takes no part until it is restarted.
+**Cost.** 16 bytes a message, and a sync on each replica when one of them is restarted.

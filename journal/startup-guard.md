@@ -31,7 +31,7 @@ The price is availability: a replica that crashes while another is down waits fo
 A corrupt log or snapshot is renamed to `corrupt-*` with a warning, and the replica starts as if its disk were empty. Corruption found
 while running stops the node, and the next start sets it aside.
 
-## Messages in flight
+## Messages in flight (replaced by numbers)
 
 An acknowledgement sent before the restart may arrive after the probe. The first idea was to tag messages with the sender's random
 incarnation. That fails on paper: a delayed probe of the old incarnation makes its messages valid again, and a counter on the disk cannot
@@ -67,7 +67,7 @@ Random schedules miss five of the eight, so the 50,000 seeds say little about th
 
 If a second replica loses its disk before the first has caught up, committed entries can be lost, and the guard does not detect it.
 
-## A clean restart while another replica is down
+## A clean restart while another replica is down (now a record)
 
 This stopped up to 16 zones until the third replica returned. The probes only serve to bound what the replica has promised, and at a clean shutdown it knows
 that bound itself. It cannot keep it on its disk, so it sends its term and last position to one peer, and takes no further part. That peer keeps them in memory
@@ -90,9 +90,40 @@ the last sender after 200 ms. If that peer then crashes, the next start still wa
 
 A record in tmpfs let such a replica join beside one peer. It lost commits, and [was reverted](bug-restart-record-loses-commits.md).
 
+## Exclude, then restart
+
+One crash during the loss of a site stopped 11 of 16 zones until the site returned. A crashed replica cannot say what it promised, but it could have said so earlier: once a peer is silent,
+every further promise is shared with the other one. So the survivors leave the shutdown's message beforehand, and stop working with the silent peer until they have taken it back.
+[The architecture](../docs/architecture.md#start-up) has the rules, and `Membership` the argument. They replace the tokens and the shutdown message above.
+
+The objection to counters was that a disk can lose them. But the peers' disks have them too, and refuse a lower one; its process then takes a higher one and discards its replies.
+
+An exhaustive model of three nodes with one entry, two elections, two restarts and two records had no violation in 42 million states. It had atomic probes and readmissions, and no rule for continuity.
+The code differs from it, or adds to it, in these points:
+
+| Point | Reason |
+| --- | --- |
+| A higher number refuses the earlier process at once, and admits the later one after the sync. Messages wait meanwhile | With only the second half, a leader with a slow disk counted an acknowledgement of a wiped follower. That is safe, but a test forbade it |
+| An exclusion starts on a message from the holder, not on a tick | The first version asked that the holder had been heard within 500 ms. In 1 of 300 schedules a replica then excluded one peer just after the other was cut off for good |
+| An excluded peer's messages wait for its readmission | A snapshot chunk that takes 3 s looks like silence. It was dropped on arrival, and every retry too |
+| A record is made once, not refreshed | A leader's newest entry may be in no other log, and a bound that no log reaches stops the group |
+| Continuity needs both the author and the holder, at one time | The plan was that whoever joins through a continuous holder is continuous. Two restored replicas beside a lagging, continuous one then sign a height again, after one of them has left a record and restarted (`DoubleFaultTest.recordOfARestoredReplicaLetsNoLaggingHolderSign`) |
+| Two continuous peers also pass continuity on | A zone without a quorum of watchtowers executes no batch, so restarts in turn lost it for good |
+
+**The price** is a new wait. If A is cut off for a second and C is then lost, A and B used to go on when A returned, and now wait for C or its replacement. `FaultSchedule` therefore waits for the readmissions
+before it cuts a replica off to check progress. Heartbeats add ten small messages a second to each replica, and the numbers 16 bytes to each message.
+
+Each rule was removed from the code, one at a time. Random schedules again miss many.
+
+| Removed | A directed test fails | `RandomMembershipTest`, 20,000 schedules, fails |
+| --- | --- | --- |
+| The need for a record; inheritance; the holder's confirmation; sequences; the receiver's number; the sender's number; discarding replies after a refusal; never excluding both | yes | yes |
+| Dropping or refusing an excluded peer's record; only a joined holder; discarding a replaced process's reply; a new record for a new holder; the numbers' sync | yes | no |
+| The exclusion itself; the record's term, its position and its author's bound; the numbers in a checkpoint; three conditions of continuity | yes | They are outside it |
+
 ## A witness (not built)
 
-A replica that crashes while another is down still stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
+A replica that crashes within a second of another's loss still stops up to 16 zones. A fourth, log-only member would let it probe two of three peers, if commits
 need three of four.
 
 Its cost was estimated from a profile of a zone server (48 zones, nine servers, 30,000 payments a second). A follower's loop takes 8.1% of the server's

@@ -6,6 +6,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,8 +22,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's durable state: its term and vote, its entries and its snapshot. A change takes effect
- * in memory at once; changes become durable in order, through {@link #flush}.
+ * A replica's durable state: its term and vote, process numbers, entries and its snapshot. A change
+ * takes effect in memory at once; changes become durable in order, through {@link #flush}.
  */
 final class LogStore {
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(5);
@@ -38,6 +39,7 @@ final class LogStore {
   private final List<SnapshotFile> obsoleteSnapshots = new ArrayList<>();
   private final List<Runnable> tasksAfterReads = new ArrayList<>();
   private StoredRecord.Term term;
+  private ProcessNumbers numbers;
   private @Nullable SnapshotFile snapshot;
   private long commitIndex;
   private long durableIndex;
@@ -66,6 +68,7 @@ final class LogStore {
     this.records = state.records;
     this.entries = state.entries;
     this.term = state.term;
+    this.numbers = state.numbers;
     this.snapshot = state.snapshot;
     this.commitIndex = state.commitIndex;
     this.durableIndex = entries.getLastIndex();
@@ -82,6 +85,15 @@ final class LogStore {
   void setTerm(int newTerm, @Nullable NodeId votedFor) {
     term = new StoredRecord.Term(newTerm, votedFor);
     appendRecord(term);
+  }
+
+  ProcessNumbers getNumbers() {
+    return numbers;
+  }
+
+  void setNumbers(ProcessNumbers newNumbers) {
+    numbers = newNumbers;
+    appendRecord(new StoredRecord.Numbers(numbers));
   }
 
   long getCommitIndex() {
@@ -285,7 +297,9 @@ final class LogStore {
 
   private void appendCheckpoint(StoredRecord.Checkpoint checkpoint, List<SnapshotFile> inUse) {
     long retainedPosition = getPositionAfter(getBaseIndex());
-    appendRecord(term); // Its earlier record may be in a segment that is deleted below.
+    // The earlier records of both may be in a segment that is deleted below.
+    appendRecord(term);
+    appendRecord(new StoredRecord.Numbers(numbers));
     appendRecord(checkpoint);
     if (snapshot != null) {
       obsoleteSnapshots.add(snapshot);

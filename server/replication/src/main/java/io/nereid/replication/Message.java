@@ -3,34 +3,29 @@ package io.nereid.replication;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.membership.Membership;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a zone send each other. */
 sealed interface Message {
-  /** Announces the sender's {@code incarnation}, a random number for each start. */
+  /** Asks for a {@link ProbeReply}. */
   @Variant(1)
-  record Probe(long incarnation) implements Message {}
+  record Probe() implements Message {}
 
   /**
-   * The sender's durable state, and the {@code token} that the prober's messages must carry.
+   * The sender's durable state.
    *
-   * @param shutdown what the prober's previous incarnation sent last, if it sent that here
+   * @param heldRecord what an earlier process of the prober has left with the sender, if anything
    */
   @Variant(2)
   record ProbeReply(
-      long incarnation,
-      long token,
-      int term,
-      LogPosition last,
-      int supportedVersion,
-      long timeMillis,
-      @Nullable Shutdown shutdown)
+      int term, LogPosition last, int supportedVersion, long timeMillis, @Nullable Bytes heldRecord)
       implements Message {}
 
-  /** Answers a message with an invalid token. The receiver probes again. */
+  /** Sent to both peers five times a second. */
   @Variant(3)
-  record SessionExpired() implements Message {}
+  record Heartbeat(Membership.Heartbeat state, Continuity.Report continuity) implements Message {}
 
   /** Asks for a vote in {@code term}, for a log that ends at {@code last}. */
   @Variant(4)
@@ -93,22 +88,9 @@ sealed interface Message {
       long slowNanos)
       implements Message {}
 
-  /**
-   * The sender has promised nothing beyond {@code term} and {@code last}, and never will. It goes
-   * to one peer only, which the next incarnation must therefore reach, and which passes it on once.
-   *
-   * @param peerVersion the lowest version that the sender's peers supported
-   */
-  @Variant(15)
-  record Shutdown(int term, LogPosition last, int peerVersion) implements Message {}
-
   /** The sender is shutting down, so a leader must not hand over to it. */
   @Variant(16)
   record Withdrawal() implements Message {}
-
-  /** Refuses a probe of {@code incarnation}, since a later one has had a session meanwhile. */
-  @Variant(17)
-  record Superseded(long incarnation) implements Message {}
 
   /** The digest of the state after the entry at {@code index}. */
   record Sample(long index, Hash digest) {}

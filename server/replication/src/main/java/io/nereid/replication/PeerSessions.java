@@ -1,139 +1,160 @@
 package io.nereid.replication;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
+import io.nereid.runtime.membership.Membership;
+import io.nereid.runtime.membership.ProcessNumbers;
+import io.nereid.runtime.membership.ProcessRegistry;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Carries messages between replicas, and drops those that an earlier incarnation sent.
- *
- * <p>A message must carry a token that its receiver chose. A probe from another incarnation
- * replaces the token, and only the reply to that probe reveals the new one. So no message that was
- * in flight at a restart is accepted after the probe, even if old probes are delayed or duplicated.
- *
- * <p>An incarnation that resumes after a later one has used its token may lack that one's promises.
- * It gets no new token, and must start again.
+ * Carries messages between replicas under the rules of {@link ProcessRegistry} and {@link
+ * Membership}: Raft's messages pass only between the newest processes of two replicas, neither of
+ * which excludes the other.
  */
 final class PeerSessions {
   static final Topic<Packet> TOPIC = Topic.of(10, Packet.class);
 
+  /** 1 s. A replica that crashes sooner after a peer's loss has left no record. */
+  static final int EXCLUSION_TICKS = 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerSessions.class);
+  private static final int HEARTBEAT_TICKS = 4;
+  private static final int MAX_HELD_MESSAGES = 64;
   private static final Duration SHUTDOWN_PROBE_TIMEOUT = Duration.ofMillis(200);
 
-  /** The wire format. Probes, their answers and {@code SessionExpired} need no valid token. */
-  record Packet(Hash logHash, long token, Message message) {}
+  /** The wire format. */
+  record Packet(Hash logHash, ProcessNumbers numbers, Message message) {}
 
   /** Receives what the peers send. */
   interface Listener {
     /** From now on, nothing that {@code peer} acknowledged earlier may count toward a quorum. */
     void onPeerRestarted(NodeId peer);
 
-    void onProbeReply(NodeId peer, Message.ProbeReply reply);
+    /** The guard has a bound, so this replica may take part in Raft. */
+    void onJoined();
 
-    /** {@code peer} has had a session with a later incarnation of this replica. */
-    void onSuperseded(NodeId peer);
+    /** A later process of this replica has run since this one joined. */
+    void onSuperseded();
 
     void onMessage(NodeId peer, Message message);
   }
 
-  private static final class Session {
-    long peerIncarnation;
-    long inboundToken;
-    long outboundToken;
-
-    /** The last incarnation that used its token, or 0. */
-    long activeIncarnation;
-
-    /** {@link #activeIncarnation}, and those that have got a token since it became active. */
-    final Set<Long> validIncarnations = new HashSet<>();
-
-    /** From {@link #peerIncarnation}. */
-    Message.@Nullable Shutdown shutdown;
-
-    /** From the incarnation before it. */
-    Message.@Nullable Shutdown priorShutdown;
-  }
-
   private final Environment env;
+  private final List<NodeId> members;
+  private final List<NodeId> peers;
   private final Hash logHash;
   private final int supportedVersion;
   private final LogStore store;
+  private final StartupGuard guard;
+  private final Continuity continuity;
   private final Listener listener;
-  private final long incarnation;
-  private final Map<NodeId, Session> sessions = new LinkedHashMap<>();
+  private final ProcessRegistry registry;
+  private final Membership membership;
   private final Encoder encoder = new Encoder();
+
+  /** They await the readmission, since a large one on a slow link looks like silence each time. */
+  private final List<Runnable> heldMessages = new ArrayList<>();
+
+  private @Nullable NodeId loggedExclusion;
   private NodeId lastSender;
+  private long tickCount;
   private boolean stopped;
 
   /** Non-null while a shutdown waits for the first probe reply. */
-  private @Nullable Consumer<NodeId> pendingShutdown;
+  private @Nullable Runnable onShutdownAnnounced;
 
+  /** {@code members} has the same order on all three replicas. */
   PeerSessions(
       Environment env,
-      List<NodeId> peers,
+      List<NodeId> members,
       LogId logId,
       int supportedVersion,
       LogStore store,
+      StartupGuard guard,
       Listener listener) {
+    NodeId localNode = env.network().getLocalNode();
+    int localMember = members.indexOf(localNode);
     this.env = env;
+    this.members = members;
+    this.peers = members.stream().filter(node -> !node.equals(localNode)).toList();
     this.logHash = logId.computeHash();
     this.supportedVersion = supportedVersion;
     this.store = store;
+    this.guard = guard;
     this.listener = listener;
-    this.incarnation = generateNonce();
     this.lastSender = peers.getFirst();
-    for (NodeId peer : peers) {
-      Session session = new Session();
-      session.inboundToken = generateNonce();
-      sessions.put(peer, session);
-    }
+    this.registry =
+        new ProcessRegistry(
+            localMember, store.getNumbers(), env.loop().getRandom(), new RegistryOwner());
+    this.membership = new Membership(localMember, EXCLUSION_TICKS, guard::createRecord);
+    this.continuity = new Continuity(localMember, membership, store, guard);
     env.network().subscribe(TOPIC, this::receive);
+    registry.takeNumber();
   }
 
-  void sendProbe(NodeId peer) {
-    send(peer, new Message.Probe(incarnation));
+  /** Returns the peer with which this replica forms no quorum, if any. */
+  @Nullable NodeId findExcludedPeer() {
+    return peers.stream().filter(this::isExcluded).findAny().orElse(null);
   }
 
+  Continuity getContinuity() {
+    return continuity;
+  }
+
+  void tick() {
+    membership.tick();
+    boolean isPeriodOver = ++tickCount % HEARTBEAT_TICKS == 0;
+    for (NodeId peer : peers) {
+      int member = members.indexOf(peer);
+      if (isPeriodOver || membership.awaitsConfirmation(member)) {
+        sendHeartbeat(peer);
+      }
+      if (isPeriodOver && !(guard.isCaughtUp() && membership.hasReplied(member))) {
+        sendPacket(peer, new Message.Probe());
+      }
+    }
+  }
+
+  /** Sends {@code message}, unless {@code peer} is excluded. */
   void send(NodeId peer, Message message) {
-    long token = Objects.requireNonNull(sessions.get(peer)).outboundToken;
-    TOPIC.codec().write(encoder.reset(), new Packet(logHash, token, message));
-    env.network().sendBytes(peer, TOPIC.id(), encoder.toByteArray());
+    if (!isExcluded(peer)) {
+      sendPacket(peer, message);
+    }
   }
 
   /**
-   * Stops, and sends {@code shutdown} to exactly one peer: the first to answer a probe, since the
-   * last sender may be a leader that has just crashed.
+   * Stops, and leaves a record with the first peer that answers a probe, since the last sender may
+   * be a leader that has just crashed.
    */
-  void announceShutdown(Message.Shutdown shutdown, Runnable onDone) {
-    if (stopped) {
+  void announceShutdown(Runnable onDone) {
+    boolean canLeaveRecord = !stopped && membership.isJoined();
+    stop();
+    if (!canLeaveRecord) {
       onDone.run();
       return;
     }
-    stop();
-    pendingShutdown =
-        peer -> {
-          send(peer, shutdown);
-          onDone.run();
-        };
-    sessions.keySet().forEach(this::sendProbe);
-    env.loop().schedule(SHUTDOWN_PROBE_TIMEOUT, () -> sendPendingShutdown(lastSender));
+    onShutdownAnnounced = onDone;
+    peers.forEach(peer -> sendPacket(peer, new Message.Probe()));
+    env.loop().schedule(SHUTDOWN_PROBE_TIMEOUT, () -> finishShutdown(lastSender));
   }
 
-  private void sendPendingShutdown(NodeId peer) {
-    Consumer<NodeId> pending = pendingShutdown;
-    pendingShutdown = null;
-    if (pending != null) {
-      pending.accept(peer);
+  private void finishShutdown(NodeId holder) {
+    Runnable onDone = onShutdownAnnounced;
+    onShutdownAnnounced = null;
+    if (onDone != null) {
+      membership.leaveRecord(members.indexOf(holder));
+      peers.forEach(this::sendHeartbeat);
+      onDone.run();
     }
   }
 
@@ -146,90 +167,162 @@ final class PeerSessions {
   }
 
   private void receive(NodeId peer, Packet packet) {
-    Session session = sessions.get(peer);
-    if (session == null || !packet.logHash().equals(logHash)) {
+    if (!peers.contains(peer)
+        || !packet.logHash().equals(logHash)
+        || (stopped && onShutdownAnnounced == null)) {
       return;
     }
-    if (stopped) {
-      if (packet.message() instanceof Message.ProbeReply reply
-          && reply.incarnation() == incarnation
-          && pendingShutdown != null) {
-        session.outboundToken = reply.token();
-        sendPendingShutdown(peer);
-      }
-      return;
+    if (!registry.isKnown(packet.numbers())) {
+      registry.runWhenKnown(packet.numbers(), () -> receive(peer, packet));
+    } else if (packet.message() instanceof Message.Probe) {
+      // The reply's numbers also refuse a prober that is not its replica's newest process.
+      answerProbe(peer);
+    } else if (registry.isCurrent(members.indexOf(peer), packet.numbers())) {
+      receiveCurrent(peer, packet);
     }
-    if (packet.token() == session.inboundToken
-        && session.activeIncarnation != session.peerIncarnation) {
-      session.activeIncarnation = session.peerIncarnation;
-      session.validIncarnations.retainAll(Set.of(session.peerIncarnation));
-    }
-    switch (packet.message()) {
-      case Message.Probe probe when isSuperseded(session, probe, packet.token()) ->
-          send(peer, new Message.Superseded(probe.incarnation()));
+  }
 
-      case Message.Probe probe -> answerProbe(peer, session, probe);
-      case Message.Superseded superseded -> {
-        if (superseded.incarnation() == incarnation) {
-          listener.onSuperseded(peer);
+  private void receiveCurrent(NodeId peer, Packet packet) {
+    Message message = packet.message();
+    if (stopped) {
+      if (message instanceof Message.ProbeReply && !isExcluded(peer)) {
+        finishShutdown(peer);
+      }
+      return;
+    }
+    int member = members.indexOf(peer);
+    if (membership.markResponsive(member)) {
+      peers.forEach(this::sendHeartbeat);
+    }
+    switch (message) {
+      case Message.ProbeReply reply -> receiveReply(peer, reply);
+      case Message.Heartbeat heartbeat -> receiveHeartbeat(peer, heartbeat);
+      case Message _ when isExcluded(peer) -> {
+        if (heldMessages.size() < MAX_HELD_MESSAGES) {
+          heldMessages.add(() -> receive(peer, packet));
         }
       }
-      case Message.ProbeReply reply -> {
-        if (reply.incarnation() == incarnation) {
-          session.outboundToken = reply.token();
-          listener.onProbeReply(peer, reply);
-        }
-      }
-      case Message.SessionExpired _ -> sendProbe(peer);
-      case Message.Shutdown shutdown when packet.token() == session.inboundToken ->
-          session.shutdown = shutdown;
-      case Message message when packet.token() == session.inboundToken -> {
+      default -> {
         lastSender = peer;
         listener.onMessage(peer, message);
       }
-      default -> send(peer, new Message.SessionExpired());
     }
   }
 
-  /**
-   * A probe with a token is not its sender's first. A process that has ended cannot become active,
-   * so this never holds for a running one unless two have overlapped.
-   */
-  private static boolean isSuperseded(Session session, Message.Probe probe, long token) {
-    return token != 0
-        && session.activeIncarnation != 0
-        && !session.validIncarnations.contains(probe.incarnation());
-  }
-
-  private void answerProbe(NodeId peer, Session session, Message.Probe probe) {
-    if (probe.incarnation() != session.peerIncarnation) {
-      session.peerIncarnation = probe.incarnation();
-      session.validIncarnations.add(probe.incarnation());
-      session.inboundToken = generateNonce();
-      session.priorShutdown = session.shutdown;
-      session.shutdown = null;
-      listener.onPeerRestarted(peer);
-      sendProbe(peer); // The new incarnation has chosen a new token too.
+  private void receiveReply(NodeId peer, Message.ProbeReply reply) {
+    guard.recordReply(peer, reply);
+    listener.onMessage(peer, reply);
+    boolean joins = membership.receiveReply(members.indexOf(peer), reply.heldRecord());
+    if (joins) {
+      guard.join(reply.heldRecord());
+      listener.onJoined();
     }
-    long token = session.inboundToken;
-    int term = store.getTerm();
-    LogPosition last = store.getLastPosition();
-    Message.Shutdown shutdown = session.priorShutdown;
-    store.flush(
-        () ->
-            send(
-                peer,
-                new Message.ProbeReply(
-                    probe.incarnation(),
-                    token,
-                    term,
-                    last,
-                    supportedVersion,
-                    env.loop().currentTimeMillis(),
-                    shutdown)));
+    if (peers.stream().allMatch(it -> membership.hasReplied(members.indexOf(it)))) {
+      guard.dropRecord();
+    }
   }
 
-  private long generateNonce() {
-    return env.loop().getRandom().nextLong(1, Long.MAX_VALUE);
+  private void receiveHeartbeat(NodeId peer, Message.Heartbeat heartbeat) {
+    int member = members.indexOf(peer);
+    continuity.forgetDeletedRecord(member);
+    if (membership.receiveHeartbeat(member, heartbeat.state())) {
+      sendHeartbeat(peer);
+    }
+    continuity.receiveReport(member, heartbeat.continuity());
+    logExclusion();
+    if (!heldMessages.isEmpty() && findExcludedPeer() == null) {
+      heldMessages.forEach(env.loop()::execute);
+      heldMessages.clear();
+    }
+  }
+
+  private void answerProbe(NodeId peer) {
+    if (stopped || !registry.hasNumber()) {
+      return;
+    }
+    Bytes heldRecord = membership.getHeldRecord(members.indexOf(peer));
+    // The numbers are those of now: the state would be too old for a process that starts later.
+    byte[] reply =
+        encodePacket(
+            new Message.ProbeReply(
+                store.getTerm(),
+                store.getLastPosition(),
+                supportedVersion,
+                env.loop().currentTimeMillis(),
+                heldRecord));
+    store.flush(() -> env.network().sendBytes(peer, TOPIC.id(), reply));
+  }
+
+  private void sendHeartbeat(NodeId peer) {
+    int member = members.indexOf(peer);
+    sendPacket(
+        peer,
+        new Message.Heartbeat(membership.createHeartbeat(member), continuity.createReport(member)));
+  }
+
+  private void sendPacket(NodeId peer, Message message) {
+    if (registry.hasNumber()) {
+      env.network().sendBytes(peer, TOPIC.id(), encodePacket(message));
+    }
+  }
+
+  private byte[] encodePacket(Message message) {
+    TOPIC.codec().write(encoder.reset(), new Packet(logHash, registry.getNumbers(), message));
+    return encoder.toByteArray();
+  }
+
+  private boolean isExcluded(NodeId peer) {
+    return membership.isExcluded(members.indexOf(peer));
+  }
+
+  private void logExclusion() {
+    NodeId excluded = findExcludedPeer();
+    if (excluded != null && loggedExclusion == null) {
+      LOG.info("{} excludes {}", env.network().getLocalNode(), excluded);
+    } else if (excluded == null && loggedExclusion != null) {
+      LOG.info("{} readmits {}", env.network().getLocalNode(), loggedExclusion);
+    }
+    loggedExclusion = excluded;
+  }
+
+  private final class RegistryOwner implements ProcessRegistry.Owner {
+    @Override
+    public void storeNumbers(ProcessNumbers numbers, Runnable onDurable) {
+      for (NodeId peer : peers) {
+        int member = members.indexOf(peer);
+        if (numbers.get(member) != store.getNumbers().get(member)) {
+          continuity.onPeerRestarted(member);
+          listener.onPeerRestarted(peer);
+        }
+      }
+      store.setNumbers(numbers);
+      store.flush(onDurable);
+    }
+
+    @Override
+    public void onNumbersChanged(ProcessNumbers prior) {
+      for (NodeId peer : peers) {
+        int member = members.indexOf(peer);
+        if (registry.getNumbers().get(member) != prior.get(member)) {
+          membership.onPeerRestarted(member);
+        }
+        if (!stopped && !membership.hasReplied(member)) {
+          sendPacket(peer, new Message.Probe());
+        }
+      }
+    }
+
+    @Override
+    public void onSuperseded() {
+      if (stopped) {
+        return;
+      }
+      if (membership.isJoined()) {
+        listener.onSuperseded();
+      } else {
+        membership.discardReplies();
+        registry.takeNumber();
+      }
+    }
   }
 }

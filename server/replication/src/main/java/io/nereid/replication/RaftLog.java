@@ -26,7 +26,6 @@ public final class RaftLog implements ReplicatedLog {
   static final Duration TICK = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
-  private static final int PROBE_INTERVAL_TICKS = 4;
   private static final int TRANSFER_TIMEOUT_TICKS = 20;
   private static final int STATUS_INTERVAL_TICKS = 20;
   private static final long MAX_LAG_MILLIS = 10_000;
@@ -106,8 +105,10 @@ public final class RaftLog implements ReplicatedLog {
             this::repairDamage,
             this::discard);
     supportedVersion = machine.getSupportedVersion();
-    guard = new StartupGuard(peers);
-    sessions = new PeerSessions(env, peers, logId, supportedVersion, store, events);
+    guard = new StartupGuard(store);
+    sessions =
+        new PeerSessions(
+            env, localNode.listQuorum(), logId, supportedVersion, store, guard, events);
     snapshotter = new Snapshotter(loop.getRandom(), policy, store, machine, this::getReplicators);
     download = new SnapshotDownload(loop.getRandom(), store, sessions, this::installSnapshot);
     applier = new Applier(loop, store, machine, snapshotter, comparison, this::discard);
@@ -116,7 +117,6 @@ public final class RaftLog implements ReplicatedLog {
     ticker = loop.scheduleRepeating(TICK, this::tick);
     registerMetrics(env.metrics());
     env.network().setDisconnectListener(this::onDisconnect);
-    peers.forEach(sessions::sendProbe);
     loop.execute(applier::applyCommitted);
   }
 
@@ -128,6 +128,10 @@ public final class RaftLog implements ReplicatedLog {
         "nereid_raft_caught_up",
         "1 once the start-up guard has passed.",
         () -> isCaughtUp() ? 1 : 0);
+    metrics.registerGauge(
+        "nereid_raft_excludes_peer",
+        "1 while this replica forms no quorum with a peer that was silent.",
+        () -> sessions.findExcludedPeer() == null ? 0 : 1);
     metrics.registerGauge(
         "nereid_raft_commit_index", "Last committed entry.", store::getCommitIndex);
     metrics.registerGauge(
@@ -231,6 +235,16 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isContinuous(int part) {
+    return sessions.getContinuity().isContinuous(part);
+  }
+
+  @Override
+  public void markContinuous(int part) {
+    sessions.getContinuity().markContinuous(part);
+  }
+
+  @Override
   public void setPreferredLeader(NodeId peer) {
     preferredLeader = peer;
   }
@@ -272,14 +286,7 @@ public final class RaftLog implements ReplicatedLog {
     }
     peers.forEach(peer -> sessions.send(peer, new Message.Withdrawal()));
     ticker.cancel();
-    if (guard.isCaughtUp()) {
-      sessions.announceShutdown(
-          new Message.Shutdown(store.getTerm(), store.getLastPosition(), guard.getLowestVersion()),
-          () -> finishShutdown(onDone));
-    } else {
-      sessions.stop();
-      finishShutdown(onDone);
-    }
+    sessions.announceShutdown(() -> finishShutdown(onDone));
   }
 
   private void finishShutdown(Runnable onDone) {
@@ -348,9 +355,8 @@ public final class RaftLog implements ReplicatedLog {
     leaderTimeout.tick((now - lastTickNanos) / TICK.toNanos() - 1);
     serviceTimes.recordTick(Math.max(0, now - lastTickNanos - TICK.toNanos()));
     lastTickNanos = now;
-    if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !guard.isCaughtUp()) {
-      peers.forEach(sessions::sendProbe);
-    }
+    tickCount++;
+    sessions.tick();
     if (election == null) {
       return;
     }
@@ -572,19 +578,15 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public void onProbeReply(NodeId peer, Message.ProbeReply reply) {
-      guard.recordReply(peer, reply);
-      clock.recordReport(peer, reply.timeMillis());
-      if (election == null && guard.hasBound()) {
-        // A vote for itself excludes any other vote in this term.
-        store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
-        election = new Election(loop, localNode, peers, store, RaftLog.this::sendElectionMessage);
-      }
+    public void onJoined() {
+      // A vote for itself excludes any other vote in this term.
+      store.setTerm(Math.max(store.getTerm(), guard.getHighestTerm()), localNode);
+      election = new Election(loop, localNode, peers, store, RaftLog.this::sendElectionMessage);
     }
 
     @Override
-    public void onSuperseded(NodeId peer) {
-      LOG.warn("{} rejoins its group, since {} has seen a later process of it", localNode, peer);
+    public void onSuperseded() {
+      LOG.warn("{} rejoins its group, since a peer has seen a later process of it", localNode);
       endLeadership();
       close(machine::onDiscarded);
     }
@@ -593,6 +595,8 @@ public final class RaftLog implements ReplicatedLog {
     public void onMessage(NodeId peer, Message message) {
       if (message instanceof Message.Status status) {
         receiveStatus(peer, status);
+      } else if (message instanceof Message.ProbeReply reply) {
+        clock.recordReport(peer, reply.timeMillis());
       } else if (election != null) {
         receive(election, peer, message);
         advance();

@@ -5,6 +5,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.runtime.membership.ProcessNumbers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,7 @@ final class RecoveredState {
   final RecordLog records;
   final EntryIndex entries = new EntryIndex();
   StoredRecord.Term term = new StoredRecord.Term(0, null);
+  ProcessNumbers numbers = ProcessNumbers.NONE;
   @Nullable SnapshotFile snapshot;
   long commitIndex;
 
@@ -63,6 +65,7 @@ final class RecoveredState {
   private void replayRecord(long position, byte[] bytes) {
     switch (StoredRecord.CODEC.decode(bytes)) {
       case StoredRecord.Term stored -> term = stored;
+      case StoredRecord.Numbers stored -> numbers = stored.numbers();
       case StoredRecord.Entry entry -> {
         if (entry.index() <= entries.getBaseIndex() || entry.index() > entries.getLastIndex() + 1) {
           // Its predecessor was in a deleted segment. The snapshot will supply the base's term.

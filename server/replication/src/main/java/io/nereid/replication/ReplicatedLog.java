@@ -109,6 +109,17 @@ public interface ReplicatedLog {
    */
   boolean isCaughtUp();
 
+  /**
+   * Returns whether this replica has forgotten nothing since a time at which no commit of {@code
+   * part}, such as a zone, had been lost. A replica that restarts regains that from its peers.
+   */
+  default boolean isContinuous(int part) {
+    return false;
+  }
+
+  /** Declares that this replica has caught up, and that no commit of {@code part} is lost. */
+  default void markContinuous(int part) {}
+
   /** If this replica leads, hands over to another. Runs {@code onDone} on success or timeout. */
   void transferLeadership(Runnable onDone);
 

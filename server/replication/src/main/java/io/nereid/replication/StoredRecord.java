@@ -3,6 +3,7 @@ package io.nereid.replication;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.NodeId;
 import org.jspecify.annotations.Nullable;
 
@@ -36,4 +37,7 @@ sealed interface StoredRecord {
   /** Marks all the replica's files as unusable, so that the next start sets them aside. */
   @Variant(5)
   record Discard(String reason) implements StoredRecord {}
+
+  @Variant(6)
+  record Numbers(ProcessNumbers numbers) implements StoredRecord {}
 }

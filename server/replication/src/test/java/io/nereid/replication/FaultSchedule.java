@@ -49,6 +49,7 @@ final class FaultSchedule {
       host.injectDiskFault(Integer.MAX_VALUE, Host::crash); // Replaces a pending fault.
     }
     if (group.hosts.stream().allMatch(group::isCaughtUp)) {
+      group.simulation.runUntil(schedule::isEveryReplicaAdmitted, ReplicaGroup.TIMEOUT);
       schedule.network.isolate(group.hosts.get(schedule.random.nextInt(group.hosts.size())));
       group.waitForCommands(10);
       schedule.heal();
@@ -60,11 +61,16 @@ final class FaultSchedule {
     return group.simulation.getTraceHash();
   }
 
+  private boolean isEveryReplicaAdmitted() {
+    return group.hosts.stream()
+        .allMatch(host -> host.getMetrics().getValue("nereid_raft_excludes_peer") == 0);
+  }
+
   private void injectFault(Host host) {
     if (damagedHost != null && group.isCaughtUp(damagedHost)) {
       damagedHost = null;
     }
-    switch (random.nextInt(25)) {
+    switch (random.nextInt(28)) {
       case 0 -> host.restart();
       case 1 -> {
         host.losePower();
@@ -110,7 +116,23 @@ final class FaultSchedule {
       }
       case 16, 17, 18, 19 -> restartCleanly(host);
       case 20 -> group.listOthers(host).forEach(peer -> network.closeConnection(host, peer));
+      case 21, 22, 23 -> restartBesideLostPeer(host);
       default -> heal();
+    }
+  }
+
+  /** The restart follows the loss by up to twice the time that an exclusion takes. */
+  private void restartBesideLostPeer(Host host) {
+    if (random.nextBoolean()) {
+      heal();
+    }
+    network.isolate(group.listOthers(host).get(random.nextInt(2)));
+    group.simulation.runFor(drawDuration(2_000));
+    if (random.nextBoolean()) {
+      damageDisk(host);
+    } else {
+      host.losePower();
+      host.start();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.NodeId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,12 +21,15 @@ class FormatTest {
             new Bytes(
                 PeerSessions.TOPIC
                     .codec()
-                    .encode(new PeerSessions.Packet(new Hash(0, 0, 0, 1), 5, append))))
+                    .encode(
+                        new PeerSessions.Packet(
+                            new Hash(0, 0, 0, 1), new ProcessNumbers(5, 6, 7), append))))
         .isEqualTo(
             parse(
                 "01"
                     + "00".repeat(31)
-                    + "01 0000000000000005 07 00000003 00000002 0000000000000009"
+                    + "01 0000000000000005 0000000000000006 0000000000000007"
+                    + " 07 00000003 00000002 0000000000000009"
                     + " 0000000000000008 00000001 00000003 00000002 abcd"));
   }
 
@@ -37,6 +41,8 @@ class FormatTest {
         .isEqualTo(new StoredRecord.Term(2, NodeId.ofReplica(4, 1)));
     assertThat(decode("01 03 00000001 73 00000002 0000000000000009 0000000000000010 01"))
         .isEqualTo(new StoredRecord.CheckpointV1("s", new LogPosition(2, 9), 16, true));
+    assertThat(decode("01 06 0000000000000005 0000000000000006 0000000000000007"))
+        .isEqualTo(new StoredRecord.Numbers(new ProcessNumbers(5, 6, 7)));
   }
 
   private static StoredRecord decode(String hex) {

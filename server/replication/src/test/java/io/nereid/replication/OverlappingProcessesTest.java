@@ -3,13 +3,11 @@ package io.nereid.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.simulator.Host;
-import io.nereid.simulator.Topologies;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The follower's identity runs on two hosts, and its address moves between them. {@link
@@ -36,7 +34,7 @@ class OverlappingProcessesTest extends RunningGroupFixture {
     spare.pause();
     runBesideOnePeer(follower, leader);
     follower.crash();
-    commitBesideOnePeer(spare, otherFollower);
+    commitIfAccepted(spare, otherFollower);
     spare.crash();
 
     assertRestartKeepsCommits(follower, leader);
@@ -48,7 +46,7 @@ class OverlappingProcessesTest extends RunningGroupFixture {
     spare.crash();
     leader.restart();
     runBesideOnePeer(follower, leader);
-    commitBesideOnePeer(follower, leader);
+    commitIfAccepted(follower, leader);
     follower.crash();
 
     assertRestartKeepsCommits(spare, otherFollower);
@@ -70,9 +68,6 @@ class OverlappingProcessesTest extends RunningGroupFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-replaced-process-resumes.md",
-      withExceptions = AssertionError.class)
   void keepsTheCommitsOfAReplacementAfterAStartingProcessResumes() {
     follower.crash();
     runBesideOnePeer(follower, leader);
@@ -100,9 +95,13 @@ class OverlappingProcessesTest extends RunningGroupFixture {
   }
 
   private void commitBesideOnePeer(Host host, Host peer) {
+    commitIfAccepted(host, peer);
+    group.waitForCommands(10);
+  }
+
+  private void commitIfAccepted(Host host, Host peer) {
     isolateOtherPeer(peer);
     runWithAddress(host);
-    group.waitForCommands(10);
   }
 
   /** The two peers still reach each other. */
@@ -122,9 +121,7 @@ class OverlappingProcessesTest extends RunningGroupFixture {
   }
 
   private void runWithAddress(Host host) {
-    simulation.addZoneNode(Topologies.createNode(host.getNodeId()), host);
-    host.start();
-    host.resume();
+    moveAddress(host);
     runMillis(5_000);
   }
 }

@@ -3,6 +3,7 @@ package io.nereid.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
@@ -46,7 +47,7 @@ class RaftLogTest extends RunningGroupFixture {
   void sendsOneMessageAndOneAckForEachEntryAndFollower() {
     List<Message> messages = recordMessages(Message.class);
     group.waitForCommands(100);
-    messages.removeIf(Message.Status.class::isInstance);
+    messages.removeIf(it -> it instanceof Message.Status || it instanceof Message.Heartbeat);
     assertThat(messages.size()).isBetween(396, 404);
   }
 
@@ -484,7 +485,8 @@ class RaftLogTest extends RunningGroupFixture {
   @Test
   void ignoresAReplicaOfAnotherZone() {
     List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
-    var probe = new PeerSessions.Packet(ReplicaGroup.LOG_HASH, 0, new Message.Probe(1));
+    var probe =
+        new PeerSessions.Packet(ReplicaGroup.LOG_HASH, ProcessNumbers.NONE, new Message.Probe());
     simulation.addNode(
         Topologies.createNode(NodeId.ofReplica(1, 0)),
         env -> env.network().send(leader.getNodeId(), PeerSessions.TOPIC, probe));

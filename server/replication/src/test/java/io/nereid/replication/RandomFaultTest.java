@@ -70,16 +70,8 @@ class RandomFaultTest {
           public void sendBytes(NodeId destination, int topicId, byte[] payload) {
             PeerSessions.Packet packet = PeerSessions.TOPIC.codec().decode(payload);
             if (packet.message() instanceof Message.ProbeReply reply) {
-              var empty =
-                  new Message.ProbeReply(
-                      reply.incarnation(),
-                      reply.token(),
-                      0,
-                      LogPosition.START,
-                      1,
-                      reply.timeMillis(),
-                      null);
-              packet = new PeerSessions.Packet(packet.logHash(), packet.token(), empty);
+              var empty = new Message.ProbeReply(0, LogPosition.START, 1, reply.timeMillis(), null);
+              packet = new PeerSessions.Packet(packet.logHash(), packet.numbers(), empty);
             }
             env.network().send(destination, PeerSessions.TOPIC, packet);
           }

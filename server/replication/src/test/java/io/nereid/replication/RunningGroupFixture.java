@@ -1,8 +1,10 @@
 package io.nereid.replication;
 
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Simulation;
+import io.nereid.simulator.Topologies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +18,17 @@ abstract class RunningGroupFixture {
   Host leader;
   Host follower;
   Host otherFollower;
+  private ProcessNumbers sentNumbers = ProcessNumbers.NONE;
 
   void startGroup(long seed, SnapshotPolicy policy) {
     group = new ReplicaGroup(seed, policy);
     simulation = group.simulation;
     network = simulation.getNetwork();
+    network.addMessageObserver(
+        sent ->
+            sent.decode(PeerSessions.TOPIC)
+                .ifPresent(packet -> sentNumbers = sentNumbers.merge(packet.numbers())));
+    sentNumbers = ProcessNumbers.NONE;
     group.waitForProgress(10);
     leader = group.waitForLeader();
     follower = group.listOthers(leader).getFirst();
@@ -55,6 +63,19 @@ abstract class RunningGroupFixture {
                 .map(type::cast)
                 .forEach(messages::add));
     return messages;
+  }
+
+  /** Sends {@code message} with the numbers of the newest processes. */
+  void sendAs(Host sender, Host receiver, Message message) {
+    var packet = new PeerSessions.Packet(ReplicaGroup.LOG_HASH, sentNumbers, message);
+    sender.getEnvironment().network().send(receiver.getNodeId(), PeerSessions.TOPIC, packet);
+  }
+
+  /** Gives {@code host} its node's address, and lets it run. */
+  void moveAddress(Host host) {
+    simulation.addZoneNode(Topologies.createNode(host.getNodeId()), host);
+    host.start();
+    host.resume();
   }
 
   void shutDown(Host host) {

@@ -87,23 +87,29 @@ class StartupGuardTest extends RunningGroupFixture {
 
     runMillis(5_000);
 
-    assertThat(replies).anyMatch(reply -> reply.shutdown() != null);
+    assertThat(replies).anyMatch(reply -> reply.heldRecord() != null);
     assertThat(group.hosts).noneMatch(group::isLeading);
     leader.start();
     group.waitForProgress(10);
   }
 
   @Test
-  void usesAnAnnouncedShutdownForOneStartOnly() {
-    otherFollower.crash();
+  void usesAnAnnouncedShutdownOnlyUntilTheOtherPeerIsReadmitted() {
     shutDown(follower);
     runMillis(100);
     follower.restart();
-    group.waitForCommands(10);
+    group.waitForProgress(10);
 
+    network.isolate(leader);
     follower.restart();
     runMillis(5_000);
+    assertThat(group.isCaughtUp(follower)).isFalse();
 
+    network.heal();
+    group.waitForProgress(10);
+    network.isolate(otherFollower);
+    follower.restart();
+    runMillis(5_000);
     assertThat(group.isCaughtUp(follower)).isFalse();
   }
 
@@ -179,19 +185,13 @@ class StartupGuardTest extends RunningGroupFixture {
     group.stopLoad();
     int term = (int) getMetric(leader, "term");
     network.dropMessages(sent -> ReplicaGroup.decode(sent) instanceof Message.Append);
-    List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
     replaceDisk(follower);
     runMillis(10);
     List<Message.Vote> votes = recordMessages(Message.Vote.class);
-    var request =
-        new Message.RequestVote(Message.VoteKind.TRANSFER, term, new LogPosition(term, 1000));
-    for (Message.ProbeReply reply : replies) {
-      var packet = new PeerSessions.Packet(ReplicaGroup.LOG_HASH, reply.token(), request);
-      otherFollower
-          .getEnvironment()
-          .network()
-          .send(follower.getNodeId(), PeerSessions.TOPIC, packet);
-    }
+    sendAs(
+        otherFollower,
+        follower,
+        new Message.RequestVote(Message.VoteKind.TRANSFER, term, new LogPosition(term, 1000)));
     runMillis(10);
     assertThat(votes).containsOnly(new Message.Vote(false, term, false));
   }

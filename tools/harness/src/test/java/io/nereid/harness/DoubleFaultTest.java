@@ -6,12 +6,25 @@ import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Processes restart with intact disks while one of their peers is down. */
+/** Processes restart while one of their peers is down. */
 class DoubleFaultTest extends ZoneFixture {
+  private static final Duration FAULT_INTERVAL = Duration.ofSeconds(2);
+
+  private enum DiskState {
+    CURRENT,
+    OLD,
+    EMPTY
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bug-crashed-replica-waits-for-both-peers.md",
@@ -58,6 +71,78 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   void restoredReplicasDoNotSignBesideALaggingOneAndARestartedWatchtower() {
+    restoreTwoReplicasBesideALaggingOne();
+    assertNoReplicaSigns();
+  }
+
+  @Test
+  void recordOfARestoredReplicaLetsNoLaggingHolderSign() {
+    List<Host> restored = restoreTwoReplicasBesideALaggingOne();
+    simulation.runFor(FAULT_INTERVAL);
+    restored.getFirst().losePower();
+    simulation.runFor(FAULT_INTERVAL);
+    restored.getLast().restart();
+    assertNoReplicaSigns();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CURRENT, 0",
+    "CURRENT, 1",
+    "CURRENT, 2",
+    "OLD, 0",
+    "OLD, 1",
+    "OLD, 2",
+    "EMPTY, 0",
+    "EMPTY, 1",
+    "EMPTY, 2"
+  })
+  void zoneResumesAfterEachPowerLossInTwoSitesWhileTheThirdIsLost(DiskState disk, int lostSite) {
+    pay(alice, bob, 300);
+    Map<Host, DiskImage> backups = new HashMap<>();
+    Stream.concat(replicas.stream(), watchtowers.stream())
+        .forEach(host -> backups.put(host, host.getDrive().copyImage()));
+    pay(alice, bob, 1);
+    replicas.get(lostSite).losePower();
+    watchtowers.get(lostSite).losePower();
+    simulation.runFor(FAULT_INTERVAL);
+
+    for (int site : List.of((lostSite + 1) % 3, (lostSite + 2) % 3)) {
+      Host replica = replicas.get(site);
+      Host watchtower = watchtowers.get(site);
+      for (List<Host> hosts :
+          List.of(List.of(replica), List.of(watchtower), List.of(replica, watchtower))) {
+        hosts.forEach(Host::losePower);
+        for (Host host : hosts) {
+          switch (disk) {
+            case CURRENT -> {}
+            case OLD -> host.getDrive().restoreImage(backups.get(host));
+            case EMPTY -> host.getDrive().wipe();
+          }
+          host.start();
+        }
+        simulation.runFor(FAULT_INTERVAL);
+        assertZonePays();
+      }
+    }
+  }
+
+  @Test
+  void zoneResumesAfterRestartsOfAllReplicasInTurnWhileOneWatchtowerIsLostAndAnotherIsDown() {
+    pay(alice, bob, 300);
+    wipeDisk(watchtowers.getFirst());
+    simulation.runFor(FAULT_INTERVAL);
+    watchtowers.getLast().crash();
+    for (Host replica : replicas) {
+      simulation.runFor(FAULT_INTERVAL);
+      replica.restart();
+    }
+    watchtowers.getLast().start();
+    assertZoneResumes();
+  }
+
+  /** Returns the restored replicas. Of the watchtowers, one is lost and one has an empty disk. */
+  private List<Host> restoreTwoReplicasBesideALaggingOne() {
     pay(alice, bob, 1);
     Host lagging = listPeers(waitForLeader(0)).getFirst();
     List<Host> restored = listPeers(lagging);
@@ -74,9 +159,14 @@ class DoubleFaultTest extends ZoneFixture {
     network.heal();
     watchtowers.getFirst().start();
     restored.forEach(Host::start);
-    simulation.runFor(Duration.ofSeconds(10));
+    return restored;
+  }
 
-    assertThat(replicas).allMatch(host -> host.getMetrics().getValue("nereid_zone_serving") == 0);
+  private void assertNoReplicaSigns() {
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(replicas)
+        .filteredOn(Host::isRunning)
+        .allMatch(host -> host.getMetrics().getValue("nereid_zone_serving") == 0);
     assertThat(conflictingHeaders).isEmpty();
   }
 
@@ -112,6 +202,10 @@ class DoubleFaultTest extends ZoneFixture {
 
   private void assertZoneResumes() {
     simulation.runFor(Duration.ofSeconds(8));
+    assertZonePays();
+  }
+
+  private void assertZonePays() {
     assertThat(replicas.stream().flatMap(host -> cluster.findStatus(host.getNodeId()).stream()))
         .anyMatch(ReplicaStatus::leader);
     pay(alice, bob, 1);

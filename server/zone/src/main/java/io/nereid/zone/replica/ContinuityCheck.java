@@ -14,8 +14,8 @@ import java.util.function.Predicate;
  * Proves without the watchtowers that a zone's log was not rolled back. A replica is continuous
  * once it has caught up and has then executed a batch of the zone: that batch's leader had passed
  * the {@link SigningGuard}, and a running process forgets nothing. While two replicas are
- * continuous, at most one disk was lost, which Raft's start-up guard tolerates. Owned by the event
- * loop; see journal/watchtowers.md.
+ * continuous, at most one disk was lost, which Raft's start-up guard tolerates. So they also pass
+ * their continuity on to the third. Owned by the event loop; see journal/watchtowers.md.
  */
 final class ContinuityCheck {
   static final Topic<Request> REQUESTS = Topic.of(11, Request.class);

@@ -61,9 +61,6 @@ public final class Replica {
   /** Why this replica did not sign when it last led, until another leader makes progress. */
   private @Nullable String chainConflict;
 
-  /** See {@link ContinuityCheck}. */
-  private boolean isContinuous;
-
   Replica(ZoneContext context, Keyring keyring, GroupReplica group, int logGeneration) {
     this.context = context;
     this.keyring = keyring;
@@ -178,7 +175,9 @@ public final class Replica {
       chainConflict = null;
       machine.execute(batch);
     }
-    isContinuous = isContinuous || getLog().isCaughtUp();
+    if (!getLog().isContinuous(context.getZone()) && getLog().isCaughtUp()) {
+      getLog().markContinuous(context.getZone()); // See ContinuityCheck.
+    }
   }
 
   List<Runnable> takeDeferredWork() {
@@ -328,7 +327,7 @@ public final class Replica {
   }
 
   private boolean isContinuousAt(Hash digest) {
-    return isContinuous
+    return getLog().isContinuous(context.getZone())
         && getLog().isCaughtUp()
         && computeDigest(ZoneStateMachine::computeDigest).equals(digest);
   }

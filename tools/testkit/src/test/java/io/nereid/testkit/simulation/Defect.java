@@ -81,15 +81,15 @@ enum Defect {
       case NO_STARTUP_GUARD ->
           List.of(
               new CodePatch(
-                  REPLICATION + "RaftLog$Events",
-                  "onProbeReply",
+                  REPLICATION + "PeerSessions",
+                  "receiveReply",
                   "recordReply",
                   (code, _) -> code.pop2().pop()),
               new CodePatch(
-                  REPLICATION + "StartupGuard",
-                  "hasBound",
-                  "size",
-                  (code, _) -> code.pop().iconst_0()));
+                  "io.nereid.runtime.membership.Membership",
+                  "receiveReply",
+                  "hasReplied",
+                  (code, _) -> code.pop2().iconst_1()));
       case LINK_ENTRY_APPLIED_TWICE ->
           List.of(
               // A new leader pulls its links from the start, and the state machine accepts that.
