@@ -12,6 +12,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.Mailbox;
 import io.nereid.runtime.http.HttpExchange;
+import io.nereid.runtime.http.RelayedExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import java.lang.classfile.Label;
@@ -94,7 +95,7 @@ final class Front {
 
   /** Answers {@code exchange} with a route that describes this gateway. */
   void serveAtCore(HttpExchange exchange) {
-    HttpExchange relay = new RelayedExchange(exchange, fromCore);
+    HttpExchange relay = new RelayedExchange(exchange, fromCore::post);
     toCore.post(
         () -> {
           if (!coreRouter.dispatchGuarded(relay)) {

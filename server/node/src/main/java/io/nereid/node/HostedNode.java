@@ -20,6 +20,7 @@ import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyNetwork;
 import io.nereid.runtime.tls.TlsCredentials;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
+import io.nereid.zone.api.ClientEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
@@ -109,6 +110,13 @@ final class HostedNode {
             nodeCount == 1 ? "node" : "node" + index, workerCount, NodeProcess::halt);
     network = new NettyNetwork(loop, credentials, description.topology(), health.networkId);
     AcceptorEnvironment acceptor = openReleaseLane(workerCount);
+    boolean isReplica = self.name().role() == NodeId.Role.ZONE;
+    NettyEventLoop httpLoop =
+        isReplica ? NettyEventLoop.start("clients" + index, workerCount, NodeProcess::halt) : loop;
+    ClientEnvironment clients =
+        isReplica
+            ? new ClientEnvironment(httpLoop, network.openGatewayLane(httpLoop), new Router(), loop)
+            : null;
     loop.runAndWait(() -> network.reconfigure(newest.topology(), listRevokedSerials(newest)));
     Router router = new Router();
     PrometheusMetrics metrics = new PrometheusMetrics();
@@ -133,8 +141,16 @@ final class HostedNode {
         self.name().role() == NodeId.Role.GATEWAY
             ? new GatewayListeners(
                 loop, environment, description, config, credentials, NodeProcess::halt)
-            : HttpListeners.ofNode(loop, environment, self, credentials, nodeCount);
-    server = loop.call(() -> Servers.start(environment, acceptor, description, config, latency));
+            : HttpListeners.ofNode(
+                httpLoop,
+                clients == null ? router : clients.router(),
+                metrics,
+                self,
+                credentials,
+                nodeCount);
+    server =
+        loop.call(
+            () -> Servers.start(environment, acceptor, clients, description, config, latency));
     loop.runAndWait(
         () ->
             ProcessHealth.start(

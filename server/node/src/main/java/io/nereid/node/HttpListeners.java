@@ -1,7 +1,8 @@
 package io.nereid.node;
 
-import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.netty.Descriptors;
 import io.nereid.runtime.netty.HttpLimits;
 import io.nereid.runtime.netty.NettyEventLoop;
@@ -29,7 +30,8 @@ interface HttpListeners {
    */
   static HttpListeners ofNode(
       NettyEventLoop loop,
-      Environment env,
+      Router router,
+      Metrics metrics,
       Topology.Node self,
       TlsCredentials credentials,
       int nodeCount) {
@@ -37,10 +39,10 @@ interface HttpListeners {
     NettyHttpServer server =
         new NettyHttpServer(
             loop,
-            env.router(),
+            router,
             url.getScheme().equals("https") ? credentials : null,
             HttpLimits.DEFAULT.fitTo(new Descriptors(Descriptors.ofProcess().limit() / nodeCount)));
-    server.registerMetrics(env.metrics());
+    server.registerMetrics(metrics);
     return bindAddress -> server.listen(new InetSocketAddress(bindAddress, url.getPort()));
   }
 }

@@ -12,6 +12,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.zone.GroupNode;
+import io.nereid.zone.api.ClientEnvironment;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,14 @@ final class Servers {
 
   private Servers() {}
 
-  /** Runs on the event loop. Only a watchtower has an {@code acceptor}. */
+  /**
+   * Runs on the event loop. Only a watchtower has an {@code acceptor}, and only a replica {@code
+   * clients}.
+   */
   static Server start(
       Environment environment,
       @Nullable AcceptorEnvironment acceptor,
+      @Nullable ClientEnvironment clients,
       ClientConfig network,
       NodeDirectory config,
       ServerLatency latency) {
@@ -64,6 +69,7 @@ final class Servers {
       case ZONE ->
           GroupNode.start(
                   environment,
+                  Objects.requireNonNull(clients),
                   genesis,
                   topology,
                   settings.resolveZoneOptions(),

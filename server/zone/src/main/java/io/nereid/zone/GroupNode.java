@@ -11,8 +11,9 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.api.ClientEnvironment;
+import io.nereid.zone.api.GroupApi;
 import io.nereid.zone.api.KeyApi;
-import io.nereid.zone.api.ZoneApi;
 import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneContext;
@@ -62,12 +63,14 @@ public final class GroupNode {
    */
   public static GroupNode start(
       Environment env,
+      ClientEnvironment clients,
       Genesis genesis,
       Topology topology,
       ZoneOptions options,
       ZoneKeys keys,
       ServerLatency server) {
-    GroupContext group = GroupContext.create(env, genesis, topology, options, keys, server);
+    GroupApi api = new GroupApi(env, clients, genesis, topology);
+    GroupContext group = GroupContext.create(env, genesis, topology, options, keys, server, api);
     GroupNode node = new GroupNode(group);
     LedgerHead storedHead = group.registryStore().getHead();
     if (storedHead != null) {
@@ -75,7 +78,7 @@ public final class GroupNode {
       // The subscription sends only a later head, which may be a block interval away.
       group.ledger().fetchFreshHead(_ -> {});
     }
-    group.zones().forEach(zone -> node.serveZone(zone, keys));
+    group.zones().forEach(zone -> node.serveZone(zone, keys, api));
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     ReadinessProbe.start(group, () -> node.replica);
     RecoveryProbe.start(group.zones().getFirst(), () -> node.findReplica(group.getFirstZone()));
@@ -89,11 +92,11 @@ public final class GroupNode {
     replica.getLog().prepareShutdown(onDone);
   }
 
-  private void serveZone(ZoneContext context, ZoneKeys keys) {
+  private void serveZone(ZoneContext context, ZoneKeys keys, GroupApi api) {
     int zone = context.getZone();
     Environment env = context.env();
 
-    new ZoneApi(context, () -> findReplica(zone)).addRoutes();
+    api.serveZone(context, () -> findReplica(zone));
     KeyApi.addRoute(env.router(), zone, keys);
     env.metrics()
         .registerHealthCheck(HealthCheck.DIVERGED, () -> replica.getZone(zone).findDivergence());

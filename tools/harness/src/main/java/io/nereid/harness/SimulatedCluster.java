@@ -31,6 +31,7 @@ import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.GroupNode;
+import io.nereid.zone.api.ClientEnvironment;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
 import io.nereid.zone.state.ZoneStateMachine;
@@ -197,7 +198,10 @@ public final class SimulatedCluster {
           node,
           process -> {
             Environment env =
-                node.name().role() == NodeId.Role.GATEWAY ? createGatewayCore(process) : process;
+                switch (node.name().role()) {
+                  case GATEWAY, ZONE -> createCoreEnvironment(process);
+                  case LEDGER, WATCHTOWER -> process;
+                };
 
             Topology installed = installedTopologies.getOrDefault(node.name(), topology);
             switch (node.name().role()) {
@@ -230,6 +234,11 @@ public final class SimulatedCluster {
                       node.name(),
                       GroupNode.start(
                           env,
+                          new ClientEnvironment(
+                              env.loop(),
+                              env.network(),
+                              process.router(),
+                              simulation.getHost(node.name()).createDelayedExecutor()),
                           genesis,
                           installed,
                           getZoneOptions(node.name()),
@@ -246,10 +255,10 @@ public final class SimulatedCluster {
   }
 
   /**
-   * A gateway's front forwards some paths to its core. With one router for both, a path that the
-   * core lacks would be forwarded again without end.
+   * The client loop of a gateway or a replica forwards some paths to its core. With one router for
+   * both, a path that the core lacks would be forwarded again without end.
    */
-  private static Environment createGatewayCore(Environment process) {
+  private static Environment createCoreEnvironment(Environment process) {
     return new Environment(
         process.loop(), process.network(), process.disk(), new Router(), process.metrics());
   }

@@ -12,12 +12,14 @@ import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.replication.ServerLatency;
 import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.Router;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.GroupNode;
+import io.nereid.zone.api.ClientEnvironment;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
 import io.nereid.zone.state.Batch;
@@ -181,6 +183,11 @@ class GroupTest {
             () ->
                 GroupNode.start(
                     host.getEnvironment(),
+                    new ClientEnvironment(
+                        host.getLoop(),
+                        host.getEnvironment().network(),
+                        new Router(),
+                        host.getLoop()),
                     cluster.getGenesis(),
                     regrouped,
                     ZoneOptions.DEFAULT,

@@ -99,13 +99,14 @@ public abstract class MultiplexedNetwork implements Network {
     };
   }
 
-  /** Passes a message, whose source is authenticated, to its receiver. */
-  public final void deliver(Route route, byte[] payload) {
+  /** Passes a message, whose source is authenticated, to its receiver, if it has one. */
+  public final boolean deliver(Route route, byte[] payload) {
     BiConsumer<NodeId, byte[]> receiver =
         receivers.get(computeReceiverKey(route.destination, route.topicId));
     if (receiver != null) {
       receiver.accept(route.source, payload);
     }
+    return receiver != null;
   }
 
   private void sendFrom(NodeId source, NodeId destination, int topicId, byte[] payload) {

@@ -9,43 +9,44 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Lets two networks share a peer port. A connection of the lane starts with {@link #MARKER}, and
- * moves to the lane's event loop; any other starts with TLS. Owned by the listener's loop.
+ * Lets several networks share a peer port. A connection of a lane starts with that lane's marker,
+ * and moves to its event loop; any other starts with TLS. Owned by the listener's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class LaneSelector {
-  /** No TLS record has this content type. */
-  private static final byte MARKER = 1;
+  // No TLS record has these content types.
+  static final byte RELEASE_MARKER = 1;
+  static final byte GATEWAY_MARKER = 2;
+
+  /** {@code onConnection} adds its handlers to a connection, on {@code loop}. */
+  record Lane(NettyEventLoop loop, Consumer<Channel> onConnection) {}
 
   private static final Duration FIRST_BYTE_TIMEOUT = Duration.ofSeconds(10);
 
   private final NettyEventLoop loop;
   private final Consumer<Channel> onMainConnection;
-  private final NettyEventLoop laneLoop;
-  private final Consumer<Channel> onLaneConnection;
+  private final Map<Byte, Lane> lanesByMarker;
   private final int maxSilentConnections;
   private final LinkedHashSet<Channel> silentConnections = new LinkedHashSet<>();
 
-  /** Each consumer adds its handlers to a connection, on its own loop. */
   LaneSelector(
       NettyEventLoop loop,
       Consumer<Channel> onMainConnection,
-      NettyEventLoop laneLoop,
-      Consumer<Channel> onLaneConnection,
+      Map<Byte, Lane> lanesByMarker,
       int maxSilentConnections) {
     this.loop = loop;
     this.onMainConnection = onMainConnection;
-    this.laneLoop = laneLoop;
-    this.onLaneConnection = onLaneConnection;
+    this.lanesByMarker = lanesByMarker;
     this.maxSilentConnections = maxSilentConnections;
   }
 
-  /** Marks a dialled connection as one of the lane. The TLS handshake's first flush sends it. */
-  static void writeMarker(Channel channel) {
-    channel.write(Unpooled.wrappedBuffer(new byte[] {MARKER}));
+  /** Marks a dialled connection as one of a lane. The TLS handshake's first flush sends it. */
+  static void writeMarker(Channel channel, byte marker) {
+    channel.write(Unpooled.wrappedBuffer(new byte[] {marker}));
   }
 
   void accept(Channel channel) {
@@ -74,27 +75,28 @@ final class LaneSelector {
         return;
       }
       stopWaiting();
-      if (input.getByte(input.readerIndex()) == MARKER) {
+      Lane lane = lanesByMarker.get(input.getByte(input.readerIndex()));
+      if (lane != null) {
         input.skipBytes(1);
-        moveToLane();
+        moveToLane(lane);
       } else {
         handOver(loop, onMainConnection);
       }
     }
 
-    private void moveToLane() {
+    private void moveToLane(Lane lane) {
       channel.config().setAutoRead(false);
       channel
           .deregister()
           .addListener(
               _ ->
-                  laneLoop
+                  lane.loop
                       .getExecutor()
                       .register(channel)
                       .addListener(
                           registration -> {
                             if (registration.isSuccess() && channel.isActive()) {
-                              handOver(laneLoop, onLaneConnection);
+                              handOver(lane.loop, lane.onConnection);
                               channel.config().setAutoRead(true);
                             }
                           }));

@@ -26,11 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,14 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private boolean isLane;
   private @Nullable NettyNetwork lane;
   private Set<Integer> laneTopicIds = Set.of();
+
+  /** Carries all messages to and from gateways, if it is not null. */
+  private @Nullable NettyNetwork gatewayLane;
+
+  /** In a gateway lane, the network that gets the messages that have no receiver here. */
+  private @Nullable NettyNetwork fallback;
+
+  private final AtomicLong fallbackBytes = new AtomicLong();
   private long sentMessages;
   private long sentBytes;
   private long droppedMessages;
@@ -69,6 +79,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   // A lane's problems at its last tick, for the health checks on the main network's loop.
   private volatile @Nullable String laneIncompatibility;
   private volatile @Nullable String laneStalls;
+  private volatile long laneConnectedCount;
 
   /** Creates the network of the node that {@code credentials} name. */
   public NettyNetwork(
@@ -131,13 +142,33 @@ public final class NettyNetwork extends MultiplexedNetwork {
     laneTopicIds = topicIds;
   }
 
+  /**
+   * Returns a network on {@code laneLoop} that owns this replica's connections with gateways. This
+   * network still sends to them, and gets the topics that the lane does not subscribe to. Call it
+   * at most once, before any other use.
+   */
+  public NettyNetwork openGatewayLane(NettyEventLoop laneLoop) {
+    gatewayLane = new NettyNetwork(laneLoop, this);
+    gatewayLane.fallback = this;
+    return gatewayLane;
+  }
+
+  private List<NettyNetwork> listLanes() {
+    return Stream.of(lane, gatewayLane).filter(Objects::nonNull).toList();
+  }
+
   /** Accepts connections until the loop closes. Must be called from outside the event loop. */
   public InetSocketAddress listen(InetSocketAddress address) {
+    Map<Byte, LaneSelector.Lane> lanes = new HashMap<>();
+    for (NettyNetwork it : listLanes()) {
+      lanes.put(
+          it.fallback == null ? LaneSelector.RELEASE_MARKER : LaneSelector.GATEWAY_MARKER,
+          new LaneSelector.Lane(it.loop, it::accept));
+    }
     Consumer<Channel> onAccept =
-        lane == null
+        lanes.isEmpty()
             ? this::accept
-            : new LaneSelector(loop, this::accept, lane.loop, lane::accept, maxInboundHandshakes)
-                ::accept;
+            : new LaneSelector(loop, this::accept, lanes, maxInboundHandshakes)::accept;
     return (InetSocketAddress) Sockets.listen(loop, address, onAccept).localAddress();
   }
 
@@ -151,8 +182,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     for (Peer peer : peers.values()) {
       peer.closeConnectionsIf(connection -> connection.hasSerialIn(revokedSerials));
     }
-    NettyNetwork second = lane;
-    if (second != null) {
+    for (NettyNetwork second : listLanes()) {
       second.loop.execute(() -> second.reconfigure(topology, revokedSerials));
     }
   }
@@ -166,7 +196,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
 
   /** A counter of a lane on another loop may be slightly old. */
   private long sumWithLane(ToLongFunction<NettyNetwork> counter) {
-    return counter.applyAsLong(this) + (lane == null ? 0 : counter.applyAsLong(lane));
+    return counter.applyAsLong(this) + listLanes().stream().mapToLong(counter).sum();
   }
 
   public void registerMetrics(Metrics metrics) {
@@ -189,7 +219,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     metrics.registerGauge(
         "nereid_network_connected_peers",
         "Peers with a responsive connection.",
-        () -> peers.values().stream().filter(peer -> peer.isConnected(loop.nanoTime())).count());
+        () -> countConnectedPeers() + (gatewayLane == null ? 0 : gatewayLane.laneConnectedCount));
     metrics.registerHealthCheck(
         HealthCheck.PEER_INCOMPATIBLE,
         () -> findProblem(Peer::findIncompatibility, it -> it.laneIncompatibility));
@@ -201,7 +231,13 @@ public final class NettyNetwork extends MultiplexedNetwork {
       BiFunction<Peer, Long, @Nullable String> check,
       Function<NettyNetwork, @Nullable String> laneProblem) {
     String problem = findProblem(check);
-    return problem == null && lane != null ? laneProblem.apply(lane) : problem;
+    return problem != null
+        ? problem
+        : listLanes().stream().map(laneProblem).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  private long countConnectedPeers() {
+    return peers.values().stream().filter(peer -> peer.isConnected(loop.nanoTime())).count();
   }
 
   private @Nullable String findProblem(BiFunction<Peer, Long, @Nullable String> check) {
@@ -217,6 +253,9 @@ public final class NettyNetwork extends MultiplexedNetwork {
     NodeId peer = getGroupReplica(route.destination());
     if (lane != null && laneTopicIds.contains(route.topicId())) {
       lane.transmit(route, payload);
+    } else if (gatewayLane != null && peer.role() == NodeId.Role.GATEWAY) {
+      NettyNetwork owner = gatewayLane;
+      owner.loop.execute(() -> owner.transmit(route, payload));
     } else if (peer.equals(getLocalNode())) {
       loop.execute(() -> deliver(route, payload));
     } else {
@@ -263,10 +302,22 @@ public final class NettyNetwork extends MultiplexedNetwork {
   /** A certificate speaks only for the zones of its own group. */
   void receiveFrame(NodeId peer, FrameHeader header, byte[] payload) {
     Route route = header.toRoute(peer, getLocalNode());
-    if (getGroupReplica(route.source()).equals(peer)) {
-      receivers.deliver(route, payload);
-    } else {
+    if (!getGroupReplica(route.source()).equals(peer)) {
       LOG.warn("Dropped a message from {} that names {} as its source", peer, route.source());
+    } else if (!receivers.deliver(route, payload) && fallback != null) {
+      deliverToFallback(fallback, route, payload);
+    }
+  }
+
+  private void deliverToFallback(NettyNetwork target, Route route, byte[] payload) {
+    int byteCount = payload.length + Peer.MESSAGE_OVERHEAD_BYTES;
+    if (fallbackBytes.get() < MAX_QUEUED_BYTES) {
+      fallbackBytes.addAndGet(byteCount);
+      target.loop.execute(
+          () -> {
+            fallbackBytes.addAndGet(-byteCount);
+            target.deliver(route, payload);
+          });
     }
   }
 
@@ -293,8 +344,11 @@ public final class NettyNetwork extends MultiplexedNetwork {
   }
 
   PeerConnection createOutboundConnection(Channel channel, Peer peer) {
-    if (isLane) {
-      LaneSelector.writeMarker(channel);
+    if (isLane && fallback == null) {
+      LaneSelector.writeMarker(channel, LaneSelector.RELEASE_MARKER);
+    } else if (getLocalNode().role() == NodeId.Role.GATEWAY
+        && peer.getNode().role() == NodeId.Role.ZONE) {
+      LaneSelector.writeMarker(channel, LaneSelector.GATEWAY_MARKER);
     }
     return new PeerConnection(loop, channel, clientContext.newHandler(channel.alloc()), peer);
   }
@@ -349,6 +403,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     if (isLane) {
       laneIncompatibility = findProblem(Peer::findIncompatibility);
       laneStalls = findProblem(Peer::findStalls);
+      laneConnectedCount = countConnectedPeers();
     }
   }
 

@@ -34,7 +34,7 @@ final class Peer implements PeerConnection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
   private static final long MESSAGE_LIFETIME_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long INCOMPATIBILITY_LIFETIME_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+  static final int MESSAGE_OVERHEAD_BYTES = 64;
   private static final Duration REFUSED_RETRY_DELAY = Duration.ofMillis(50);
 
   /** Attempts overlap at this interval, so a lost handshake does not delay the next one. */
@@ -84,6 +84,10 @@ final class Peer implements PeerConnection.Listener {
     // After simultaneous dials, both ends keep the connection that the lower name opened.
     this.prefersOutbound = network.getLocalNode().toString().compareTo(node.toString()) < 0;
     this.nextAttemptTime = loop.nanoTime();
+  }
+
+  NodeId getNode() {
+    return node;
   }
 
   void send(FrameHeader header, byte[] payload) {

@@ -1,8 +1,8 @@
 package io.nereid.peer.api;
 
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.CreditPage;
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
@@ -21,14 +21,6 @@ public interface ChannelHistory {
   /** Returns the source for a reader who accepts stale data. It labels what may be stale. */
   default ChannelHistory allowStaleReads() {
     return this;
-  }
-
-  /**
-   * Verifies {@code token} in a signature batch that this server runs anyway, and replies whether
-   * it is valid. Returns false if there is no room in one.
-   */
-  default boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
-    return false;
   }
 
   /** Replies whether the owner has revoked the delegate, as of this server's earlier answers. */

@@ -13,6 +13,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import java.lang.classfile.Label;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,15 +38,23 @@ public final class ChannelReads {
   private final Hash networkId;
   private final ChannelHistory history;
   private final ReadAuthorizer authorizer;
+  private final Relay relay;
   private int openCost;
 
   /** Adds the operations that read a channel's evidence, states and credits. */
   public ChannelReads(EventLoop loop, Service service, Hash networkId, ChannelHistory history) {
+    this(loop, service, networkId, history, Relay.DIRECT);
+  }
+
+  /** {@code history} and the handlers belong to the loop that {@code relay} leads to. */
+  public ChannelReads(
+      EventLoop loop, Service service, Hash networkId, ChannelHistory history, Relay relay) {
+    this.relay = relay;
     this.loop = loop;
     this.service = service;
     this.networkId = networkId;
     this.history = history;
-    this.authorizer = new ReadAuthorizer(loop, history);
+    this.authorizer = new ReadAuthorizer(loop);
     addHistoryRead(
         HistoryOperations.READ_EVIDENCE,
         read -> read,
@@ -69,8 +78,8 @@ public final class ChannelReads {
         (arguments, reply) ->
             serve(
                 operation,
-                List.of(requireScope(getRead.apply(arguments))),
-                history,
+                List.of(getRead.apply(arguments)),
+                false,
                 result -> handler.handle(arguments, result),
                 reply));
   }
@@ -81,12 +90,17 @@ public final class ChannelReads {
    */
   public <R> void serveOwner(
       Operation<?, R> operation, ChannelRead read, Consumer<Reply<R>> reader, Reply<Bytes> reply) {
-    read.token().requireScope(networkId, read.channel(), getTimeMillis());
     if (read.token().delegation() != null) {
       throw new ApiException(
           ErrorCode.UNAUTHORIZED, "the token has a delegation, expected one that the owner signed");
     }
-    serve(operation, List.of(read.token()), history, reader, reply);
+    runAuthorized(
+        List.of(read),
+        new Response<R>(reply, 1, operation::encodeResult),
+        result -> {
+          requireScope(read);
+          reader.accept(result);
+        });
   }
 
   /** Adds {@link ZoneOperations#READ_CHANNELS}. */
@@ -94,13 +108,15 @@ public final class ChannelReads {
     service.addEncoded(
         ZoneOperations.READ_CHANNELS,
         (tokens, reply) -> {
-          ZoneOperations.requireTokenCount(tokens)
-              .forEach(token -> requireScope(new ChannelRead(token.request().channel(), token)));
-          List<Address> channels = tokens.stream().map(token -> token.request().channel()).toList();
+          List<ChannelRead> reads =
+              ZoneOperations.requireTokenCount(tokens).stream()
+                  .map(token -> new ChannelRead(token.request().channel(), token))
+                  .toList();
+          List<Address> channels = reads.stream().map(ChannelRead::channel).toList();
           serve(
               ZoneOperations.READ_CHANNELS,
-              tokens,
-              history,
+              reads,
+              false,
               result -> handler.handle(channels, result),
               reply);
         });
@@ -108,12 +124,11 @@ public final class ChannelReads {
 
   /** Checks the token of {@code read}, then runs {@code onAuthorized} or fails {@code reply}. */
   public void authorize(ChannelRead read, Reply<?> reply, Runnable onAuthorized) {
-    List<ReadAuthorization> tokens = List.of(requireScope(read));
-    Reply<Boolean> response =
-        new Response<>(reply.continueWith(_ -> onAuthorized.run()), 1, _ -> Bytes.EMPTY);
-    authorizer.verify(
-        tokens,
-        response.continueWith(RevocationGuard.wrapReply(history, tokens, response)::succeed));
+    serveReads(
+        List.of(read),
+        false,
+        result -> result.succeed(true),
+        new Response<Boolean>(reply.continueWith(_ -> onAuthorized.run()), 1, _ -> Bytes.EMPTY));
   }
 
   private <A, R> void addHistoryRead(
@@ -124,27 +139,49 @@ public final class ChannelReads {
         operation,
         (arguments, reply) -> {
           HistoryOperations.HistoryRead read = getRead.apply(arguments);
-          ChannelHistory source = read.acceptsStale() ? history.allowStaleReads() : history;
           serve(
               operation,
-              List.of(requireScope(read.read())),
-              source,
-              result -> reader.read(source, arguments, result),
+              List.of(read.read()),
+              read.acceptsStale(),
+              result -> reader.read(selectSource(read.acceptsStale()), arguments, result),
               reply);
         });
   }
 
+  private ChannelHistory selectSource(boolean acceptsStale) {
+    return acceptsStale ? history.allowStaleReads() : history;
+  }
+
   private <R> void serve(
       Operation<?, R> operation,
-      List<ReadAuthorization> tokens,
-      ChannelHistory source,
+      List<ChannelRead> reads,
+      boolean acceptsStale,
       Consumer<Reply<R>> reader,
       Reply<Bytes> reply) {
-    Reply<R> response = new Response<>(reply, tokens.size(), operation::encodeResult);
-    authorizer.verify(
-        tokens,
-        response.continueWith(
-            _ -> reader.accept(RevocationGuard.wrapReply(source, tokens, response))));
+    serveReads(
+        reads, acceptsStale, reader, new Response<>(reply, reads.size(), operation::encodeResult));
+  }
+
+  private <R> void serveReads(
+      List<ChannelRead> reads, boolean acceptsStale, Consumer<Reply<R>> reader, Reply<R> response) {
+    runAuthorized(
+        reads,
+        response,
+        result -> {
+          for (ChannelRead read : reads) {
+            history.requireServing(read.channel());
+            requireScope(read);
+          }
+          reader.accept(RevocationGuard.wrapReply(selectSource(acceptsStale), reads, result));
+        });
+  }
+
+  /** Verifies the signatures here, and then relays {@code task}, which must check the scopes. */
+  private <R> void runAuthorized(
+      List<ChannelRead> reads, Reply<R> response, Consumer<Reply<R>> task) {
+    List<ReadAuthorization> tokens = new ArrayList<>(reads.size());
+    reads.forEach(read -> tokens.add(read.token()));
+    authorizer.verify(tokens, response.continueWith(_ -> relay.call(response, task)));
   }
 
   private static int countRecords(@Nullable Object value) {
@@ -156,10 +193,8 @@ public final class ChannelReads {
         : value instanceof CreditPage credits ? credits.credits().size() : 0;
   }
 
-  private ReadAuthorization requireScope(ChannelRead read) {
-    history.requireServing(read.channel());
+  private void requireScope(ChannelRead read) {
     read.token().requireScope(networkId, read.channel(), getTimeMillis());
-    return read.token();
   }
 
   private long getTimeMillis() {

@@ -13,18 +13,23 @@ public final class LedgerHeadRoute {
   private LedgerHeadRoute() {}
 
   public static void add(Service service, LedgerClient ledger) {
+    add(service, ledger, Relay.DIRECT);
+  }
+
+  /** {@code relay} leads to the loop that owns {@code ledger}. */
+  public static void add(Service service, LedgerClient ledger, Relay relay) {
     service.add(
         LedgerOperations.READ_HEAD,
-        (_, reply) -> {
-          LedgerHead head = ledger.getHead();
-          if (head == null) {
-            throw new ApiException(
-                ApiError.ofRetryable(
-                    ErrorCode.UNAVAILABLE,
-                    "this node has seen no ledger block yet",
-                    RETRY_AFTER_MILLIS));
-          }
-          reply.succeed(head);
-        });
+        (_, reply) -> relay.call(reply, result -> result.succeed(requireHead(ledger))));
+  }
+
+  private static LedgerHead requireHead(LedgerClient ledger) {
+    LedgerHead head = ledger.getHead();
+    if (head == null) {
+      throw new ApiException(
+          ApiError.ofRetryable(
+              ErrorCode.UNAVAILABLE, "this node has seen no ledger block yet", RETRY_AFTER_MILLIS));
+    }
+    return head;
   }
 }

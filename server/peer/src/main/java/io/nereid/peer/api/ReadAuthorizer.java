@@ -5,6 +5,7 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,22 +13,30 @@ import java.util.Set;
 
 /**
  * Checks read tokens off the event loop. One verification runs at a time, so reads never take more
- * than one worker from payments. Owned by the event loop.
+ * than one worker from payments. Under load they wait for a batch, which costs a third as much for
+ * each token. Owned by the event loop.
  */
 final class ReadAuthorizer {
   private static final int MAX_CACHED_TOKENS = 16_384;
 
+  /** A verification starts this long after the last one, or once it has a full batch. */
+  private static final long INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+
+  private static final int FULL_BATCH_SIZE = 32;
+
   private record Check(List<ReadAuthorization> tokens, Reply<Boolean> reply) {}
 
   private final EventLoop loop;
-  private final ChannelHistory history;
+
   private final Set<ReadAuthorization> verifiedTokens = new HashSet<>();
   private List<Check> queue = new ArrayList<>();
   private boolean verifying;
+  private boolean isTimerSet;
+  private long nextStartNanos;
 
-  ReadAuthorizer(EventLoop loop, ChannelHistory history) {
-    this.history = history;
+  ReadAuthorizer(EventLoop loop) {
     this.loop = loop;
+    nextStartNanos = loop.nanoTime();
   }
 
   /** Succeeds if every signature in {@code tokens} is valid. The caller bounds the open checks. */
@@ -36,19 +45,28 @@ final class ReadAuthorizer {
       reply.succeed(true);
       return;
     }
-    Check check = new Check(tokens, reply);
-    if (tokens.size() > 1
-        || !history.tryVerifyToken(
-            tokens.getFirst(), reply.continueWith(valid -> complete(check, valid)))) {
-      queue.add(check);
-      verifyQueued();
-    }
+    queue.add(new Check(tokens, reply));
+    verifyQueued();
   }
 
   private void verifyQueued() {
     if (verifying || queue.isEmpty()) {
       return;
     }
+    long delayNanos = nextStartNanos - loop.nanoTime();
+    if (delayNanos > 0 && queue.size() < FULL_BATCH_SIZE && queue.getLast().tokens.size() == 1) {
+      if (!isTimerSet) {
+        isTimerSet = true;
+        loop.schedule(
+            Duration.ofNanos(delayNanos),
+            () -> {
+              isTimerSet = false;
+              verifyQueued();
+            });
+      }
+      return;
+    }
+    nextStartNanos = loop.nanoTime() + INTERVAL_NANOS;
     List<Check> checks = queue;
     queue = new ArrayList<>();
     verifying = true;

@@ -1,7 +1,6 @@
 package io.nereid.peer.api;
 
 import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,12 +23,11 @@ final class RevocationGuard<T> implements Reply<T> {
     this.uncheckedCount = delegates.size();
   }
 
-  /** Returns {@code reply} itself if all {@code tokens} are owners'. */
-  static <T> Reply<T> wrapReply(
-      ChannelHistory source, List<ReadAuthorization> tokens, Reply<T> reply) {
+  /** Returns {@code reply} itself if all {@code reads} are owners'. */
+  static <T> Reply<T> wrapReply(ChannelHistory source, List<ChannelRead> reads, Reply<T> reply) {
     List<Revocation.Terms> delegates = new ArrayList<>();
-    for (ReadAuthorization token : tokens) {
-      Revocation.Terms terms = token.toRevocationTerms();
+    for (ChannelRead read : reads) {
+      Revocation.Terms terms = read.token().toRevocationTerms();
       if (terms != null) {
         delegates.add(terms);
       }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ public final class GatewayEndpoint {
   private final Outbox<GatewayTopics.Response> outbox;
   private final ReadQueue reads;
   private final Map<Integer, Service> services = new HashMap<>();
-  private final Map<NodeId, Long> requestTimes = new HashMap<>();
+  private final Map<NodeId, Long> requestTimes = new ConcurrentHashMap<>();
 
   /** Oldest first. */
   private final SequencedMap<CallId, CallReply> unanswered = new LinkedHashMap<>();
@@ -96,7 +97,10 @@ public final class GatewayEndpoint {
     return network.getQueuedBytes(gateway) + outbox.getQueuedBytes(gateway);
   }
 
-  /** Returns how many gateways this replica has heard within {@code timeout}, as a follower too. */
+  /**
+   * Returns how many gateways this replica has heard within {@code timeout}, as a follower too.
+   * Thread-safe.
+   */
   public int countHeardGateways(Duration timeout) {
     long now = loop.nanoTime();
     return (int) requestTimes.values().stream().filter(it -> now - it <= timeout.toNanos()).count();

@@ -10,15 +10,13 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.runtime.http.HttpExchange;
-import io.nereid.zone.leader.ChannelWatchers;
-import io.nereid.zone.leader.Leader;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A stream whose client is connected to the leader itself. It ends with the term. */
 final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher {
-  private final Leader leader;
+  private final ZoneFeed feed;
   private final Address channel;
   private final ChainName chain;
   private final ReadAuthorization token;
@@ -27,49 +25,48 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
   DirectStream(
       ChainStream.Context context,
       HttpExchange exchange,
-      Leader leader,
+      ZoneFeed feed,
       ChainName chain,
       long from,
       ReadAuthorization token) {
-    this.leader = leader;
+    this.feed = feed;
     this.channel = token.request().channel();
     this.chain = chain;
     this.token = token;
-    Duration lifetime = Duration.ofMillis(token.computeExpiry() - leader.getTimeMillis());
+    Duration lifetime = Duration.ofMillis(token.computeExpiry() - feed.getTimeMillis());
     this.stream = new ChainStream(context, exchange, from, token, lifetime, this);
   }
 
   void start() {
-    leader.getWatchers().add(channel, chain, this);
-    leader
-        .getReads()
-        .readChannels(
-            List.of(channel),
-            new Reply<>() {
-              @Override
-              public void succeed(List<ChannelView> views) {
-                ChannelView view = views.getFirst();
-                stream.advance(
-                    chain == ChainName.STATES ? view.sequence() : view.creditSequence(), null);
-              }
+    feed.getWatchers().add(channel, chain, this);
+    feed.<ChannelView>callReads(
+        new Reply<>() {
+          @Override
+          public void succeed(ChannelView view) {
+            stream.advance(
+                chain == ChainName.STATES ? view.sequence() : view.creditSequence(), null);
+          }
 
-              @Override
-              public void fail(ApiError error) {
-                stream.close(error);
-              }
-            });
+          @Override
+          public void fail(ApiError error) {
+            stream.close(error);
+          }
+        },
+        (reads, reply) -> reads.readChannel(channel, reply));
   }
 
   @Override
   public void readPage(long from, int limit, Reply<List<?>> reply) {
     PageQuery query = new PageQuery(channel, from, limit, null);
-    if (chain == ChainName.STATES) {
-      leader.getReads().readStates(query, reply.continueWith(page -> reply.succeed(page.states())));
-    } else {
-      leader
-          .getReads()
-          .readCredits(query, reply.continueWith(page -> reply.succeed(page.credits())));
-    }
+    feed.callReads(
+        reply,
+        (reads, result) -> {
+          if (chain == ChainName.STATES) {
+            reads.readStates(query, result.continueWith(page -> result.succeed(page.states())));
+          } else {
+            reads.readCredits(query, result.continueWith(page -> result.succeed(page.credits())));
+          }
+        });
   }
 
   @Override
@@ -79,7 +76,7 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
 
   @Override
   public void unsubscribe() {
-    leader.getWatchers().remove(channel, chain, this);
+    feed.getWatchers().remove(channel, chain, this);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.Leader;
@@ -15,12 +16,16 @@ import io.nereid.zone.replica.Replica;
 import io.nereid.zone.state.ChainHead;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The routes and gauges that describe a replica. They need no authorization. */
+/**
+ * The routes, gauges and health checks that describe a replica. They need no authorization. Owned
+ * by the replica's event loop.
+ */
 final class StatusApi {
   private final ZoneContext context;
   private final Supplier<@Nullable Replica> currentReplica;
@@ -46,6 +51,9 @@ final class StatusApi {
           Responses.sendJson(exchange, status);
         });
 
+    registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
+    registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
+    registerCheck(HealthCheck.RELEASE_STALLED, Replica::findStalledRelease);
     addGauge(
         "nereid_zone_serving",
         "1 if this replica leads and serves clients.",
@@ -158,6 +166,30 @@ final class StatusApi {
             ? null
             : leader.listQuorumWatchtowers().stream().map(NodeId::toString).toList(),
         context.routes().listSilentReplicas().stream().map(NodeId::toString).toList(),
-        context.gateways().getEndpoint().countHeardGateways(RouteMonitor.SILENCE));
+        context.clients().countHeardGateways(RouteMonitor.SILENCE));
+  }
+
+  private void registerLeaderCheck(
+      HealthCheck check, Function<Leader, @Nullable String> findFailure) {
+    registerCheck(
+        check,
+        replica -> {
+          Leader leader = replica.getLeader();
+          return leader == null ? null : findFailure.apply(leader);
+        });
+  }
+
+  private void registerCheck(HealthCheck check, Function<Replica, @Nullable String> findFailure) {
+    context
+        .env()
+        .metrics()
+        .registerHealthCheck(
+            check,
+            () -> {
+              Replica replica = currentReplica.get();
+              return replica == null ? null : findFailure.apply(replica);
+            },
+            "zone",
+            Integer.toString(context.getZone()));
   }
 }

@@ -3,93 +3,81 @@ package io.nereid.zone.api;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
-import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.ChannelRead;
 import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.api.HistoryOperations;
 import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.api.Relay;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.SearchRead;
 import io.nereid.peer.api.Service;
 import io.nereid.peer.api.ZoneOperations;
 import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.ChannelEvidence;
-import io.nereid.protocol.api.ChannelView;
-import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
-import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.api.Revocation;
-import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.TitleList;
-import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Router;
-import io.nereid.runtime.metrics.HealthCheck;
-import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
-import io.nereid.zone.replica.Replica;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A replica's HTTP routes. Only the leader answers for channels. Owned by the event loop. */
-public final class ZoneApi implements ChannelHistory {
+/**
+ * One zone's operations. They are parsed, authorized and encoded on the client loop, which owns
+ * this object, and only what uses {@link LeaderCalls} runs on the replica's loop.
+ */
+final class ZoneApi {
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
   private final ZoneContext context;
+  private final EventLoop loop;
+  private final Relay relay;
+  private final LeaderCalls leader;
+  private final Supplier<@Nullable ZoneFeed> currentFeed;
   private final ChainStream.Context streams;
-  private final Supplier<@Nullable Replica> currentReplica;
   private boolean isListingTitles;
 
-  public ZoneApi(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+  ZoneApi(
+      ZoneContext context,
+      EventLoop loop,
+      Relay relay,
+      LeaderCalls leader,
+      Supplier<@Nullable ZoneFeed> currentFeed) {
     this.context = context;
-    this.streams = new ChainStream.Context(context.env().loop(), KEEP_ALIVE_INTERVAL);
-    this.currentReplica = currentReplica;
+    this.loop = loop;
+    this.relay = relay;
+    this.leader = leader;
+    this.currentFeed = currentFeed;
+    streams = new ChainStream.Context(loop, KEEP_ALIVE_INTERVAL);
   }
 
-  public void addRoutes() {
-    Router router = context.env().router();
-    Service service = context.gateways().getEndpoint().createService(context.getZone(), router);
+  void addRoutes(Router router, Service service) {
     router.addRoute("POST", BatchResponse.PATH, (exchange, _) -> submitBatch(exchange));
-    service.add(ZoneOperations.SUBMIT, this::submit);
-    service.setAdmission(ZoneOperations.SUBMIT, reply -> requireLeader().checkCapacity(reply));
-    service.add(ZoneOperations.REVOKE_DELEGATE, this::revokeDelegate);
-    LedgerHeadRoute.add(service, context.ledger());
+    service.addEncoded(ZoneOperations.SUBMIT, this::submit);
+    service.add(
+        ZoneOperations.REVOKE_DELEGATE,
+        (revocation, reply) ->
+            relay.call(
+                reply,
+                result -> {
+                  leader.requireServing(revocation.terms().channel());
+                  leader.requireLeader().revokeDelegate(revocation, result);
+                }));
+    LedgerHeadRoute.add(service, context.ledger(), relay);
     ChannelReads reads =
-        new ChannelReads(context.env().loop(), service, context.genesis().computeNetworkId(), this);
-    reads.addBatchRead(this::readChannels);
-    for (var operation : List.of(ZoneOperations.READ_CHANNEL, HistoryOperations.READ_HEAD)) {
-      reads.addRead(
-          operation,
-          read -> read,
-          (read, reply) ->
-              readChannels(
-                  List.of(read.channel()),
-                  reply.continueWith(views -> reply.succeed(views.getFirst()))));
-    }
-    reads.addRead(
-        ZoneOperations.READ_TITLE_PROOF,
-        read -> read,
-        (read, reply) ->
-            withLeader(reply, leader -> leader.getReads().readTitleProof(read.channel(), reply)));
-    reads.addRead(
-        ZoneOperations.SEARCH_STATES,
-        SearchRead::toChannelRead,
-        (read, reply) -> withLeader(reply, leader -> leader.getReads().searchStates(read, reply)));
-    reads.addRead(ZoneOperations.READ_OUTCOME, ZoneOperations.OutcomeRead::read, this::readOutcome);
+        new ChannelReads(loop, service, context.genesis().computeNetworkId(), leader, relay);
+    addReads(reads);
     service.addEncoded(
         ZoneOperations.READ_TITLE_LIST,
         (read, reply) -> {
@@ -100,13 +88,78 @@ public final class ZoneApi implements ChannelHistory {
           reads.authorize(read, reply, () -> sendTitleList(reply));
         });
     for (ChainName chain : ChainName.values()) {
-      addStreamRoute(reads, chain);
+      addStreamRoute(router, reads, chain);
     }
+  }
 
-    new StatusApi(context, currentReplica).addRoutes();
-    registerLeaderCheck(HealthCheck.TRANSFER_OVERDUE, Leader::findOverdueTransfers);
-    registerLeaderCheck(HealthCheck.LINK_DOWN, Leader::findSilentLinks);
-    registerCheck(HealthCheck.RELEASE_STALLED, Replica::findStalledRelease);
+  /** These handlers run on the replica's loop. */
+  private void addReads(ChannelReads reads) {
+    reads.addBatchRead((channels, reply) -> leader.getReads().readChannels(channels, reply));
+    for (var operation : List.of(ZoneOperations.READ_CHANNEL, HistoryOperations.READ_HEAD)) {
+      reads.addRead(
+          operation,
+          read -> read,
+          (read, reply) -> leader.getReads().readChannel(read.channel(), reply));
+    }
+    reads.addRead(
+        ZoneOperations.READ_TITLE_PROOF,
+        read -> read,
+        (read, reply) -> leader.getReads().readTitleProof(read.channel(), reply));
+    reads.addRead(
+        ZoneOperations.SEARCH_STATES,
+        SearchRead::toChannelRead,
+        (read, reply) -> leader.getReads().searchStates(read, reply));
+    reads.addRead(
+        ZoneOperations.READ_OUTCOME,
+        ZoneOperations.OutcomeRead::read,
+        (query, reply) ->
+            leader
+                .getReads()
+                .readOutcome(query.read().channel(), query.sequence(), query.transferId(), reply));
+  }
+
+  private void submit(Submission submission, Reply<Bytes> reply) {
+    ZoneFeed feed = currentFeed.get();
+    Outcome known = feed == null ? null : feed.getOutcomes().findOutcome(submission.transfer());
+    if (known != null) {
+      reply.succeed(ZoneOperations.SUBMIT.encodeResult(known));
+      return;
+    }
+    long arrivalNanos = loop.nanoTime();
+    relay.<Outcome>call(
+        reply.continueWith(
+            outcome -> reply.succeed(requireFeed().getOutcomes().encodeAndRecord(outcome))),
+        result -> leader.requireLeader().submit(submission, arrivalNanos, result));
+  }
+
+  /** A batch that a follower or an overloaded leader gets is refused whole, before it is parsed. */
+  private void submitBatch(HttpExchange exchange) {
+    ZoneFeed feed = currentFeed.get();
+    Runnable serve =
+        () ->
+            BatchResponse.serve(
+                loop,
+                exchange,
+                exchange.takeBody(),
+                (Encoder out, Bytes outcome) -> out.writeRaw(outcome.array()),
+                this::submit);
+    if (feed != null && !feed.isShedding()) {
+      serve.run();
+      return;
+    }
+    Reply<Boolean> refusal = new JsonReply<>(exchange);
+    relay.<Boolean>call(
+        refusal.continueWith(_ -> Relay.runGuarded(refusal, _ -> serve.run())),
+        result -> {
+          if (leader.requireLeader().checkCapacity(result)) {
+            result.succeed(true);
+          }
+        });
+  }
+
+  /** Is valid while a leader's reply is handled, since the end of its term follows its replies. */
+  private ZoneFeed requireFeed() {
+    return Objects.requireNonNull(currentFeed.get());
   }
 
   /** A list takes tens of megabytes, so one is built at a time. */
@@ -121,15 +174,12 @@ public final class ZoneApi implements ChannelHistory {
         new Reply<>() {
           @Override
           public void succeed(Supplier<TitleList> list) {
-            context
-                .env()
-                .loop()
-                .compute(
-                    () -> ZoneOperations.READ_TITLE_LIST.encodeResult(list.get()),
-                    body -> {
-                      isListingTitles = false;
-                      target.succeed(body);
-                    });
+            loop.compute(
+                () -> ZoneOperations.READ_TITLE_LIST.encodeResult(list.get()),
+                body -> {
+                  isListingTitles = false;
+                  target.succeed(body);
+                });
           }
 
           @Override
@@ -138,165 +188,24 @@ public final class ZoneApi implements ChannelHistory {
             target.fail(error);
           }
         };
-    withLeader(reply, leader -> leader.getReads().readTitleList(reply));
+    relay.call(reply, result -> leader.getReads().readTitleList(result));
   }
 
-  private void registerLeaderCheck(
-      HealthCheck check, Function<Leader, @Nullable String> findFailure) {
-    registerCheck(
-        check,
-        replica -> {
-          Leader leader = replica.getLeader();
-          return leader == null ? null : findFailure.apply(leader);
+  private void addStreamRoute(Router router, ChannelReads reads, ChainName chain) {
+    router.addRoute(
+        "GET",
+        "/v1/channels/{address}/" + chain.getPathSegment() + "/stream",
+        (exchange, path) -> {
+          PageQuery start = PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
+          ChainStream.reserveSlot(exchange);
+          ChannelRead read = ChannelRead.parse(exchange.getRequest(), path);
+          reads.authorize(
+              read,
+              new JsonReply<>(exchange),
+              () ->
+                  new DirectStream(
+                          streams, exchange, requireFeed(), chain, start.from(), read.token())
+                      .start());
         });
-  }
-
-  private void registerCheck(HealthCheck check, Function<Replica, @Nullable String> findFailure) {
-    context
-        .env()
-        .metrics()
-        .registerHealthCheck(
-            check,
-            () -> {
-              Replica replica = currentReplica.get();
-              return replica == null ? null : findFailure.apply(replica);
-            },
-            "zone",
-            Integer.toString(context.getZone()));
-  }
-
-  @Override
-  public void requireServing(Address channel) {
-    if (channel.zone() != context.getZone()) {
-      throw new ApiException(
-          ErrorCode.WRONG_ZONE,
-          "channel "
-              + channel
-              + " is in zone "
-              + channel.zone()
-              + ", and this is zone "
-              + context.getZone());
-    }
-    requireLeader();
-  }
-
-  @Override
-  public OptionalLong findTimeMillis() {
-    Leader leader = findLeader();
-    return leader == null ? OptionalLong.empty() : OptionalLong.of(leader.getTimeMillis());
-  }
-
-  @Override
-  public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
-    Leader leader = findLeader();
-    return leader != null && leader.getReads().tryVerifyToken(token, reply);
-  }
-
-  @Override
-  public void readStates(PageQuery query, Reply<StatePage> reply) {
-    withLeader(reply, leader -> leader.getReads().readStates(query, reply));
-  }
-
-  @Override
-  public void readCredits(PageQuery query, Reply<CreditPage> reply) {
-    withLeader(reply, leader -> leader.getReads().readCredits(query, reply));
-  }
-
-  @Override
-  public void readEvidence(Address channel, Reply<ChannelEvidence> reply) {
-    withLeader(reply, leader -> leader.getReads().readEvidence(channel, reply));
-  }
-
-  @Override
-  public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
-    withLeader(reply, leader -> leader.getReads().readRevocation(terms, reply));
-  }
-
-  private void revokeDelegate(Revocation revocation, Reply<Revocation> reply) {
-    requireServing(revocation.terms().channel());
-    requireLeader().revokeDelegate(revocation, reply);
-  }
-
-  private void readOutcome(ZoneOperations.OutcomeRead query, Reply<Outcome> reply) {
-    withLeader(
-        reply,
-        leader ->
-            leader
-                .getReads()
-                .readOutcome(query.read().channel(), query.sequence(), query.transferId(), reply));
-  }
-
-  private void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
-    withLeader(reply, leader -> leader.getReads().readChannels(channels, reply));
-  }
-
-  private @Nullable Leader findLeader() {
-    Replica replica = currentReplica.get();
-    return replica == null ? null : replica.getLeader();
-  }
-
-  private void addStreamRoute(ChannelReads reads, ChainName chain) {
-    context
-        .env()
-        .router()
-        .addRoute(
-            "GET",
-            "/v1/channels/{address}/" + chain.getPathSegment() + "/stream",
-            (exchange, path) -> {
-              PageQuery start =
-                  PageQuery.parse(Address.parse(path.getFirst()), exchange.getRequest());
-              ChainStream.reserveSlot(exchange);
-              ChannelRead read = ChannelRead.parse(exchange.getRequest(), path);
-              Reply<?> reply = new JsonReply<>(exchange);
-              Consumer<Leader> openStream =
-                  leader ->
-                      new DirectStream(streams, exchange, leader, chain, start.from(), read.token())
-                          .start();
-              reads.authorize(read, reply, () -> withLeader(reply, openStream));
-            });
-  }
-
-  private void submit(Submission submission, Reply<Outcome> reply) {
-    requireLeader().submit(submission, reply);
-  }
-
-  private void submitBatch(HttpExchange exchange) {
-    Leader leader = requireLeader();
-    Bytes body = exchange.takeBody();
-    if (leader.checkCapacity(new JsonReply<>(exchange))) {
-      BatchResponse.serve(
-          context.env().loop(), exchange, body, Codec.of(Outcome.class)::write, leader::submit);
-    }
-  }
-
-  /** Leadership may have ended since the request arrived. */
-  private void withLeader(Reply<?> reply, Consumer<Leader> action) {
-    Leader leader;
-    try {
-      leader = requireLeader();
-    } catch (ApiException e) {
-      reply.fail(e.getError());
-      return;
-    }
-    action.accept(leader);
-  }
-
-  private Leader requireLeader() {
-    LedgerHead head = context.ledger().getHead();
-    if (head != null && head.isSealed(context.getZone())) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE, "zone " + context.getZone() + " is sealed; its owners must exit");
-    }
-    Replica replica = currentReplica.get();
-    if (replica == null) {
-      throw new ApiException(
-          ApiError.ofRetryable(
-              ErrorCode.NOT_LEADER, "this replica does not hold the zone's current key", 200));
-    }
-    Leader leader = replica.getLeader();
-    if (leader == null) {
-      throw new ApiException(replica.createNotLeaderError());
-    }
-    return leader;
   }
 }

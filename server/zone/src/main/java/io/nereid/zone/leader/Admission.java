@@ -78,6 +78,7 @@ final class Admission {
   private int verifyingCount;
   private int loggedCount;
   private long sheddingEndNanos;
+  private volatile boolean isShedding;
 
   private record Held(Request request, long deadlineNanos) {}
 
@@ -124,20 +125,35 @@ final class Admission {
           expireHeld();
           fairQueue.drain();
           rejections.tick();
+          updateShedding();
         });
   }
 
-  /** Decides before a request is even parsed. Returns false if it will fail {@code reply}. */
+  /** Returns false if it will fail {@code reply}. */
   boolean checkCapacity(Reply<?> reply) {
-    if (replies.size() - rejections.size() < MAX_OPEN_REQUESTS
-        && countUnreleased() < getMaxUnreleased()) {
-      return true;
+    if (updateShedding()) {
+      shedRequest(reply);
+      return false;
     }
-    shedRequest(reply);
-    return false;
+    return true;
   }
 
-  void enqueue(Submission submission, Reply<Outcome> reply, boolean hasLookupCapacity) {
+  boolean isShedding() {
+    return isShedding;
+  }
+
+  private boolean updateShedding() {
+    boolean isFull =
+        replies.size() - rejections.size() >= MAX_OPEN_REQUESTS
+            || countUnreleased() >= getMaxUnreleased();
+    if (isShedding != isFull) {
+      isShedding = isFull;
+    }
+    return isFull;
+  }
+
+  void enqueue(
+      Submission submission, long arrivalNanos, Reply<Outcome> reply, boolean hasLookupCapacity) {
     // One batch request can be larger than the limit.
     if (!checkCapacity(reply)) {
       return;
@@ -162,7 +178,7 @@ final class Admission {
       reply.fail(error);
       return;
     }
-    Request request = new Request(replies, reply, submission, loop.nanoTime());
+    Request request = new Request(replies, reply, submission, arrivalNanos);
     if (needsShare) {
       fairQueue.enqueue(request);
     } else {
@@ -252,6 +268,7 @@ final class Admission {
     if (!admitted.isEmpty()) {
       loggedCount -= admitted.size();
       limit.recordCompletions(admitted.size(), loop.nanoTime());
+      updateShedding();
     }
   }
 

@@ -15,7 +15,7 @@ public final class GroupLeader {
   /** {@code context} is that of the group's first zone. */
   public GroupLeader(ZoneContext context, BatchLog log) {
     loop = new ScopedLoop(context.env().loop());
-    sequencer = new GroupSequencer(loop, log);
+    sequencer = new GroupSequencer(loop, log, context.clients().getCalls());
     links = new GroupLinks(context, loop);
   }
 
@@ -26,6 +26,7 @@ public final class GroupLeader {
   /** Ends the term. The caller stops the zones' leaders. */
   public void stop() {
     loop.cancel();
+    sequencer.stop();
   }
 
   GroupSequencer getSequencer() {

@@ -2,6 +2,7 @@ package io.nereid.zone.leader;
 
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.Inbox;
 import io.nereid.zone.state.ZoneBatch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class GroupSequencer {
 
   private final EventLoop loop;
   private final BatchLog log;
+  private final Inbox calls;
   private final Verifier verifier;
   private final List<Sequencer> zones = new ArrayList<>();
   private long nextStartNanos;
@@ -45,12 +47,18 @@ final class GroupSequencer {
   private @Nullable Cancellable closeTimer;
   private boolean isCollectionScheduled;
 
-  GroupSequencer(EventLoop loop, BatchLog log) {
+  /** {@code calls} are the clients'. An open round collects them when it ends. */
+  GroupSequencer(EventLoop loop, BatchLog log, Inbox calls) {
+    this.calls = calls;
     this.loop = loop;
     this.log = log;
     verifier = new Verifier(loop);
     nextStartNanos = loop.nanoTime();
     loop.scheduleRepeating(Sequencer.CONFIRMATION_DELAY, () -> zones.forEach(this::wake));
+  }
+
+  void stop() {
+    calls.resumeLater();
   }
 
   BatchLog getLog() {
@@ -116,6 +124,7 @@ final class GroupSequencer {
     verifier.verifyFullBatches();
     if (phase == Phase.IDLE) {
       phase = Phase.OPEN;
+      calls.defer();
       closeTimer = loop.schedule(Duration.ofNanos(delayNanos), this::closeRound);
     }
   }
@@ -126,6 +135,7 @@ final class GroupSequencer {
       closeTimer = null;
     }
     phase = Phase.CLOSED;
+    calls.resume();
     nextStartNanos =
         loop.nanoTime() + Math.clamp(2 * meanCommitNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     List<Sequencer> readyZones = zones.stream().filter(Sequencer::isReady).toList();

@@ -2,6 +2,7 @@ package io.nereid.zone.leader;
 
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Admission, Links, LedgerFollower -&gt; Sequencer -&gt; log -&gt; ZoneStateMachine
- *     -&gt; ReleaseQueue -&gt; Links, OutcomeSender, BooksPublisher, ChannelWatchers
+ *     -&gt; ReleaseQueue -&gt; Links, OutcomeSender, BooksPublisher, Clients
  * </pre>
  */
 public final class Leader {
@@ -41,8 +42,7 @@ public final class Leader {
   private final ZoneStateMachine machine;
   private final LongSupplier groupClock;
   private final OpenReplies replies = new OpenReplies();
-  private final RecentOutcomes recent;
-  private final ChannelWatchers watchers = new ChannelWatchers();
+
   private final LedgerFollower ledger;
   private final BooksPublisher books;
   private final ReleaseQueue releases;
@@ -57,6 +57,7 @@ public final class Leader {
 
   private boolean uploading;
   private boolean isUploadDue;
+  private @Nullable ApiError stopError;
 
   /** Awaits its block's release. An upload that has started outlives the term. */
   private @Nullable ZoneSnapshot unreleasedSnapshot;
@@ -77,7 +78,7 @@ public final class Leader {
     this.machine = machine;
     ZoneState state = machine.getState();
     loop = new ScopedLoop(context.env().loop());
-    recent = new RecentOutcomes(loop.getRandom().nextLong());
+
     groupClock = group.getLog()::getTimeMillis;
     ZoneClock clock = new ZoneClock(loop, groupClock, state.getHead().time());
     ledger = new LedgerFollower(context, loop, machine, this::wakeSequencer);
@@ -91,7 +92,7 @@ public final class Leader {
             this::onReleased,
             group::confirmLeadership);
     closings = new ClosingPublisher(context, loop, state, generation, key, releases);
-    outcomes = new OutcomeSender(context, loop, releases, recent, this::resolveTakenSequence);
+    outcomes = new OutcomeSender(context, loop, releases, this::resolveTakenSequence);
     links =
         new Links(
             context, loop, state, ledger, groupLeader.getLinks(), this::wakeSequencer, outcomes);
@@ -107,7 +108,7 @@ public final class Leader {
             this::resolveTakenSequence,
             this::wakeSequencer);
     barrier = new ReadBarrier(state, releases, this::wakeSequencer);
-    RevokedDelegates revoked = new RevokedDelegates(context, loop, state, barrier, watchers);
+    RevokedDelegates revoked = new RevokedDelegates(context, loop, state, barrier);
     revocations = new RevocationQueue(state, revoked, this::wakeSequencer);
     sequencer =
         new Sequencer(
@@ -131,10 +132,10 @@ public final class Leader {
             key,
             clock,
             barrier,
-            new PendingDebits(context, loop, links, recent),
+            new PendingDebits(context, loop, links),
             revoked,
             replies);
-    context.gateways().startZone(new ZoneFeed(context, groupClock, state, watchers, reads));
+    context.clients().onTermStarted(this);
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
     unreleased.forEach(releases::append);
@@ -147,18 +148,27 @@ public final class Leader {
     links.start(unreleased.isEmpty() ? state.getBooks() : null);
   }
 
+  /** Returns whether the ledger is known to have sealed this zone. */
+  public boolean isSealed() {
+    LedgerHead head = context.ledger().getHead();
+    return head != null && head.isSealed(context.getZone());
+  }
+
   /** Returns false if no more submissions fit; {@code reply} then fails as overloaded. */
   public boolean checkCapacity(Reply<?> reply) {
     return admission.checkCapacity(reply);
   }
 
-  public void submit(Submission submission, Reply<Outcome> reply) {
-    Outcome known = recent.findOutcome(submission.transfer());
-    if (known != null) {
-      reply.succeed(known);
-      return;
-    }
-    admission.enqueue(submission, reply, getReads().hasLookupCapacity());
+  /**
+   * Returns whether the last {@link #checkCapacity} failed, and little has changed. Thread-safe.
+   */
+  public boolean isShedding() {
+    return admission.isShedding();
+  }
+
+  /** {@code arrivalNanos} is when this process received {@code submission}. */
+  public void submit(Submission submission, long arrivalNanos, Reply<Outcome> reply) {
+    admission.enqueue(submission, arrivalNanos, reply, reads.hasLookupCapacity());
   }
 
   /** Replies once a released block holds {@code revocation}. */
@@ -175,8 +185,15 @@ public final class Leader {
     return reads;
   }
 
-  public ChannelWatchers getWatchers() {
-    return watchers;
+  /** Throws an {@link ApiException} if the term has ended. */
+  public void requireCurrent() {
+    if (stopError != null) {
+      throw new ApiException(stopError);
+    }
+  }
+
+  public int getZone() {
+    return context.getZone();
   }
 
   public long getReleasedHeight() {
@@ -272,7 +289,9 @@ public final class Leader {
   /** Ends the term, and answers every open request with {@code error}. */
   public void stop(ApiError error) {
     loop.cancel();
-    context.gateways().stopZone(context.getZone());
+    stopError = error;
+    context.clients().onTermEnded(context.getZone(), error);
+
     sequencer.stop();
     links.stop();
     releases.stop();
@@ -280,14 +299,13 @@ public final class Leader {
       unreleasedSnapshot.close();
     }
     replies.failAll(error);
-    watchers.closeAll(error);
   }
 
   private void onReleased(ProvenBlock block, Books blockBooks) {
     links.onReleased(block, blockBooks);
     books.onReleased(block.getBlock().signedHeader(), blockBooks);
     closings.onReleased(block.getHeader());
-    watchers.onReleased(block);
+    context.clients().onReleased(block);
     admission.onBlockReleased(block.getHeader().time());
     sequencer.wake();
   }

@@ -26,7 +26,7 @@ final class OutcomeSender implements Link.CreditListener {
   private static final Duration FINALITY_TIMEOUT = Duration.ofSeconds(2);
 
   /** Bounds the late payments whose debit is kept for a receipt. The others are only timed. */
-  private static final int MAX_LATE_DEBITS = RecentOutcomes.MAX_SIZE;
+  private static final int MAX_LATE_DEBITS = 16_384;
 
   /** A payment that was answered as pending. */
   private record LatePayment(long linkSequence, long arrivalNanos, @Nullable DebitEvidence debit) {}
@@ -41,7 +41,8 @@ final class OutcomeSender implements Link.CreditListener {
   private final EventLoop loop;
   private final ZoneMetrics metrics;
   private final ReleaseQueue releases;
-  private final RecentOutcomes recent;
+  private final Clients clients;
+  private final int zone;
   private final SlowPaymentLog slowPayments;
   private final Consumer<Request> onSequenceTaken;
 
@@ -57,12 +58,12 @@ final class OutcomeSender implements Link.CreditListener {
       ZoneContext context,
       EventLoop loop,
       ReleaseQueue releases,
-      RecentOutcomes recent,
       Consumer<Request> onSequenceTaken) {
     this.loop = loop;
     this.metrics = context.metrics();
     this.releases = releases;
-    this.recent = recent;
+    this.clients = context.clients();
+    this.zone = context.getZone();
     this.slowPayments = new SlowPaymentLog(loop);
     this.onSequenceTaken = onSequenceTaken;
     for (int peer = 0; peer < context.getZoneCount(); peer++) {
@@ -121,10 +122,9 @@ final class OutcomeSender implements Link.CreditListener {
     }
   }
 
-  /** A forged countersignature may have entered the table. */
   @Override
   public void onCreditsRejected() {
-    recent.clear();
+    clients.onCreditsRejected(zone);
   }
 
   private void completeLatePayments(CreditSegment segment, MerkleTree tree) {
@@ -139,8 +139,8 @@ final class OutcomeSender implements Link.CreditListener {
         int offset = (int) (payment.linkSequence - segment.firstLinkSequence());
         if (offset >= 0
             && segment.credits().get(offset).transferId().equals(debit.transfer().id())) {
-          recent.recordOutcome(
-              new Outcome.Final(new Receipt(debit, segment.getCountersignature(tree, offset))));
+          clients.onLateReceipt(
+              zone, new Receipt(debit, segment.getCountersignature(tree, offset)));
         }
       }
     }
@@ -194,7 +194,7 @@ final class OutcomeSender implements Link.CreditListener {
     } else if (outcome instanceof Outcome.Refused refused) {
       metrics.refusedCountByReason.merge(refused.reason(), 1L, Long::sum);
     }
-    recent.recordOutcome(outcome);
+
     request.succeed(outcome);
   }
 }

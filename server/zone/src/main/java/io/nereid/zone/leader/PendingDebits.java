@@ -6,9 +6,10 @@ import io.nereid.peer.watchtower.FinalityResolver;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.ScopedLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Completes the debits that this zone's blocks show as pending: from the link if it delivers in
@@ -21,28 +22,34 @@ final class PendingDebits {
   private static final Duration MIN_POLL_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(100);
 
-  private final EventLoop loop;
+  private final ZoneContext context;
+  private final ScopedLoop loop;
   private final Links links;
-  private final RecentOutcomes recent;
+
   private final FinalityResolver resolver;
 
-  PendingDebits(ZoneContext context, EventLoop loop, Links links, RecentOutcomes recent) {
+  PendingDebits(ZoneContext context, ScopedLoop loop, Links links) {
     this.loop = loop;
     this.links = links;
-    this.recent = recent;
+    this.context = context;
     this.resolver = new FinalityResolver(context.watchtowers());
   }
 
   /** See {@link FinalityResolver#resolvePage}. */
   void resolvePage(StatePage page, ReadPriority priority, Reply<StatePage> reply) {
+    if (page.states().stream().noneMatch(it -> it.status() == StateRecord.Status.PENDING)) {
+      resolver.resolvePage(page, priority, reply);
+      return;
+    }
+    Consumer<List<StateRecord>> onCompleted =
+        loop.bind(
+            states ->
+                resolver.resolvePage(new StatePage(states, page.headSequence()), priority, reply));
     awaitLinks(
         page,
         loop.nanoTime() + LINK_TIMEOUT.toNanos(),
         new Backoff(loop.getRandom(), MIN_POLL_DELAY, MAX_POLL_DELAY),
-        () -> {
-          List<StateRecord> states = page.states().stream().map(recent::completeRecord).toList();
-          resolver.resolvePage(new StatePage(states, page.headSequence()), priority, reply);
-        });
+        () -> context.clients().completeRecords(context.getZone(), page.states(), onCompleted));
   }
 
   private void awaitLinks(StatePage page, long deadlineNanos, Backoff backoff, Runnable onDone) {

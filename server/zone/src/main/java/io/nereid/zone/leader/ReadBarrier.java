@@ -1,7 +1,5 @@
 package io.nereid.zone.leader;
 
-import io.nereid.peer.api.Reply;
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.zone.state.ZoneState;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,14 +9,9 @@ import java.util.function.Supplier;
 /**
  * Makes reads linearizable without a log entry. Every released block is on one of any two
  * watchtowers, so if two hold nothing above this leader's chain, no other leader has released more.
- * The reads of one round share that probe, and their tokens join the round's signature batch. Owned
- * by the event loop.
+ * The reads of one round share that probe. Owned by the event loop.
  */
 final class ReadBarrier {
-  /** Bounds what reads add to the latency of the round's payments. */
-  private static final int MAX_ROUND_TOKENS = 64;
-
-  private record TokenCheck(ReadAuthorization token, Reply<Boolean> reply) {}
 
   private record Read<T>(Supplier<T> query, Consumer<T> callback) {
     /** Takes the value now, and returns the task that delivers it. */
@@ -31,8 +24,7 @@ final class ReadBarrier {
   private final ZoneState state;
   private final ReleaseQueue releases;
   private final Runnable onInput;
-  private final List<TokenCheck> tokenChecks = new ArrayList<>();
-  private final List<Runnable> tokenCompletions = new ArrayList<>();
+
   private List<Read<?>> reads = new ArrayList<>();
 
   ReadBarrier(ZoneState state, ReleaseQueue releases, Runnable onInput) {
@@ -41,43 +33,14 @@ final class ReadBarrier {
     this.onInput = onInput;
   }
 
-  /**
-   * Returns false if the next round is full. Otherwise replies whether the signatures are valid.
-   */
-  boolean tryVerifyToken(ReadAuthorization token, Supplier<Reply<Boolean>> reply) {
-    if (tokenChecks.size() + tokenCompletions.size() >= MAX_ROUND_TOKENS) {
-      return false;
-    }
-    tokenChecks.add(new TokenCheck(token, reply.get()));
-    onInput.run();
-    return true;
-  }
-
   /** Passes on the value of {@code query} in a released state that is current as of this call. */
   <T> void addRead(Supplier<T> query, Consumer<T> callback) {
     reads.add(new Read<>(query, callback));
     onInput.run();
   }
 
-  boolean hasTokens() {
-    return !tokenChecks.isEmpty();
-  }
-
   boolean hasReads() {
     return !reads.isEmpty();
-  }
-
-  void startRound(Verifier verifier) {
-    for (TokenCheck tokenCheck : tokenChecks) {
-      Verifier.Check check = verifier.addCheck(1, tokenCheck.token::addTo);
-      tokenCompletions.add(() -> tokenCheck.reply.succeed(check.isValid()));
-    }
-    tokenChecks.clear();
-  }
-
-  void finishRound() {
-    tokenCompletions.forEach(Runnable::run);
-    tokenCompletions.clear();
   }
 
   /** Takes the waiting reads' values, and sends their probe. */

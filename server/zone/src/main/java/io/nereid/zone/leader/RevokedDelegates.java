@@ -31,7 +31,7 @@ final class RevokedDelegates {
   private final ScopedLoop loop;
   private final ZoneState state;
   private final ReadBarrier barrier;
-  private final ChannelWatchers watchers;
+
   private final SequencedMap<Revocation.Terms, Boolean> cache =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Revocation.Terms, Lookup> lookups = new HashMap<>();
@@ -49,17 +49,11 @@ final class RevokedDelegates {
     }
   }
 
-  RevokedDelegates(
-      ZoneContext context,
-      ScopedLoop loop,
-      ZoneState state,
-      ReadBarrier barrier,
-      ChannelWatchers watchers) {
+  RevokedDelegates(ZoneContext context, ScopedLoop loop, ZoneState state, ReadBarrier barrier) {
     this.context = context;
     this.loop = loop;
     this.state = state;
     this.barrier = barrier;
-    this.watchers = watchers;
   }
 
   /** Replies whether a released block holds a revocation with {@code terms}. */
@@ -95,7 +89,7 @@ final class RevokedDelegates {
     if (lookup != null) {
       lookup.isRevokedMeanwhile = true;
     }
-    watchers.closeRevoked(terms);
+    context.clients().onRevoked(terms);
   }
 
   private void startLookups() {

@@ -108,7 +108,6 @@ final class Sequencer {
     }
     return !releases.isFull()
         && (admission.getQueueLength() > 0
-            || reads.hasTokens()
             || (reads.hasReads() && uncommitted.isEmpty())
             || revocations.hasInput()
             || ledger.hasInput()
@@ -132,7 +131,6 @@ final class Sequencer {
     links.takeSegments(round);
     admission.takeRequests(round);
     revocations.startRound(verifier);
-    reads.startRound(verifier);
   }
 
   /** Takes the round's last inputs. */
@@ -162,7 +160,7 @@ final class Sequencer {
     long time = clock.getTime();
     List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);
     List<Revocation> accepted = revocations.finishRound(time);
-    reads.finishRound();
+
     if (requests.isEmpty()
         && accepted.isEmpty()
         && verified.arrivals.isEmpty()

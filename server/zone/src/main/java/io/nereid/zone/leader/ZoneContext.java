@@ -24,7 +24,7 @@ public record ZoneContext(
     WatchtowerClient watchtowers,
     ZoneMetrics metrics,
     Map<Integer, NodeId> peerLeaders,
-    GatewaySessions gateways,
+    Clients clients,
     RouteMonitor routes) {
   public int getZone() {
     return env.network().getLocalNode().zone();

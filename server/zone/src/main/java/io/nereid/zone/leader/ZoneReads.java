@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
@@ -12,7 +13,6 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
-import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
@@ -84,14 +84,19 @@ public final class ZoneReads {
     this.replies = replies;
   }
 
-  /** See {@link ChannelHistory#tryVerifyToken}. */
-  public boolean tryVerifyToken(ReadAuthorization token, Reply<Boolean> reply) {
-    return barrier.tryVerifyToken(token, () -> replies.track(reply));
+  /** Returns the length of a chain in the executed state, which may not be released yet. */
+  public long readHead(Address address, ChainName chain) {
+    Channel channel = state.getChannel(address);
+    return chain == ChainName.STATES ? channel.sequence() : channel.creditSequence();
   }
 
   /** See {@link ChannelHistory#readRevocation}. */
   public void readRevocation(Revocation.Terms terms, Reply<Boolean> reply) {
     revoked.readRevocation(terms, replies.track(reply));
+  }
+
+  public void readChannel(Address channel, Reply<ChannelView> reply) {
+    barrier.addRead(() -> createView(channel), replies.track(reply)::succeed);
   }
 
   public void readChannels(List<Address> channels, Reply<List<ChannelView>> reply) {
@@ -100,7 +105,7 @@ public final class ZoneReads {
   }
 
   /** Runs {@code callback} once a read that starts now could be answered. */
-  void confirm(Runnable callback) {
+  public void confirm(Runnable callback) {
     barrier.addRead(() -> true, _ -> callback.run());
   }
 

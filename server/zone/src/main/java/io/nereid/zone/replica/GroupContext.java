@@ -10,7 +10,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.LabeledMetrics;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.zone.leader.GatewaySessions;
+import io.nereid.zone.leader.Clients;
 import io.nereid.zone.leader.RegistryStore;
 import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
@@ -40,12 +40,13 @@ public record GroupContext(
       Topology topology,
       ZoneOptions options,
       ZoneKeys keys,
-      ServerLatency server) {
+      ServerLatency server,
+      Clients clients) {
     List<Integer> zones = topology.getGroup(env.network().getLocalNode().zone());
     LedgerClient ledger = new LedgerClient(env, genesis);
     RegistryStore registryStore = new RegistryStore(env, genesis);
     Map<Integer, NodeId> peerLeaders = new HashMap<>();
-    GatewaySessions gateways = new GatewaySessions(env, topology);
+
     ReleaseJournal journal = new ReleaseJournal(env, genesis.computeNetworkId(), topology);
     RouteMonitor routes = new RouteMonitor(env, topology);
     List<ZoneContext> contexts = new ArrayList<>();
@@ -62,12 +63,12 @@ public record GroupContext(
               new WatchtowerClient(zoneEnv, topology, journal),
               new ZoneMetrics(zoneEnv.metrics()),
               peerLeaders,
-              gateways,
+              clients,
               routes));
     }
-    Map<Integer, WatchtowerClient> clients = new TreeMap<>();
-    contexts.forEach(context -> clients.put(context.getZone(), context.watchtowers()));
-    JournalBackfill.start(env.loop(), journal, clients, ledger::getHead);
+    Map<Integer, WatchtowerClient> watchtowers = new TreeMap<>();
+    contexts.forEach(context -> watchtowers.put(context.getZone(), context.watchtowers()));
+    JournalBackfill.start(env.loop(), journal, watchtowers, ledger::getHead);
     Keyring keyring = new Keyring(genesis, registryStore.getHead(), zones, keys);
     return new GroupContext(
         env, genesis, topology, options, ledger, registryStore, keyring, server, contexts);

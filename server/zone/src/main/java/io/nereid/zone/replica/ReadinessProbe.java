@@ -90,8 +90,7 @@ public final class ReadinessProbe {
   /** A payment needs a route to its gateway and one to its other group, so the counts multiply. */
   private int scoreRoutes(boolean isLeader) {
     Duration timeout = isLeader ? LEADER_ROUTE_TIMEOUT : RouteMonitor.ROUTE_TIMEOUT;
-    int gatewayCount =
-        group.zones().getFirst().gateways().getEndpoint().countHeardGateways(timeout);
+    int gatewayCount = group.zones().getFirst().clients().countHeardGateways(timeout);
     int score = (1 + gatewayCount) * (1 + routes.countReachableLeaders(timeout, isLeader));
     return Math.min(score, (1 << ROUTE_SCORE_BITS) - 1);
   }

@@ -1,4 +1,4 @@
-package io.nereid.zone.leader;
+package io.nereid.zone.api;
 
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.GatewayTopics;
@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of a gateway's subscriptions, during one term of its zone's leader. Owned by the event loop.
+ * One of a gateway's subscriptions, during one term of its zone's leader. Owned by the client loop.
  */
 final class GatewaySubscriber implements ChannelWatchers.Watcher {
   private static final ApiError BAD_SIGNATURE =
@@ -30,6 +30,10 @@ final class GatewaySubscriber implements ChannelWatchers.Watcher {
   private long initialHead;
 
   private boolean isWatching;
+
+  /** A head was read after this subscriber began to watch. */
+  private boolean hasHead;
+
   private boolean isVerified;
 
   /** The token is verified, and its delegate, if any, was not revoked before this subscription. */
@@ -50,12 +54,26 @@ final class GatewaySubscriber implements ChannelWatchers.Watcher {
     return SignatureBatch.verifyGroups(subscribers, (it, batch) -> it.getToken().addTo(batch));
   }
 
-  /** Starts to watch the chain. {@link #onVerified} must follow. */
-  void start() {
+  /** Starts to watch the chain. {@link #onVerified} must follow {@code onHeadRead}. */
+  void start(Runnable onHeadRead) {
     if (checkScope()) {
-      initialHead = feed.readHead(channel, subscription.chain());
       isWatching = feed.getWatchers().addUnverified(channel, subscription.chain(), this);
+      readHead(
+          () -> {
+            hasHead = isWatching;
+            onHeadRead.run();
+          });
     }
+  }
+
+  private void readHead(Runnable onDone) {
+    feed.readHead(
+        channel,
+        subscription.chain(),
+        head -> {
+          initialHead = Math.max(initialHead, head);
+          onDone.run();
+        });
   }
 
   void stop() {
@@ -94,39 +112,40 @@ final class GatewaySubscriber implements ChannelWatchers.Watcher {
       onClosed(BAD_SIGNATURE);
       return;
     }
-    if (!isWatching) {
-      initialHead = feed.readHead(channel, subscription.chain());
-    }
+
     feed.getWatchers().remove(channel, subscription.chain(), this);
     isVerified = true;
     feed.getWatchers().add(channel, subscription.chain(), this);
-    Revocation.Terms terms = getToken().toRevocationTerms();
-    if (terms == null || isStopped) {
-      onAuthorized();
+    if (hasHead) {
+      checkRevocation();
     } else {
-      checkRevocation(terms);
+      readHead(this::checkRevocation);
     }
   }
 
-  private void checkRevocation(Revocation.Terms terms) {
-    feed.getReads()
-        .readRevocation(
-            terms,
-            new Reply<>() {
-              @Override
-              public void succeed(Boolean isRevoked) {
-                if (isRevoked) {
-                  onClosed(terms.toReadError());
-                } else {
-                  onAuthorized();
-                }
-              }
+  private void checkRevocation() {
+    Revocation.Terms terms = getToken().toRevocationTerms();
+    if (terms == null || isStopped) {
+      onAuthorized();
+      return;
+    }
+    feed.<Boolean>callReads(
+        new Reply<>() {
+          @Override
+          public void succeed(Boolean isRevoked) {
+            if (isRevoked) {
+              onClosed(terms.toReadError());
+            } else {
+              onAuthorized();
+            }
+          }
 
-              @Override
-              public void fail(ApiError error) {
-                onClosed(error);
-              }
-            });
+          @Override
+          public void fail(ApiError error) {
+            onClosed(error);
+          }
+        },
+        (reads, reply) -> reads.readRevocation(terms, reply));
   }
 
   private void onAuthorized() {

@@ -1,4 +1,4 @@
-package io.nereid.zone.leader;
+package io.nereid.zone.api;
 
 import io.nereid.peer.gateway.GatewayTopics.Event;
 import io.nereid.protocol.codec.Bytes;

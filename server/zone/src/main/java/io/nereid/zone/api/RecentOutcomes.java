@@ -1,10 +1,10 @@
-package io.nereid.zone.leader;
+package io.nereid.zone.api;
 
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Decoder;
-import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest terminal outcomes of released debits, so that their resubmissions and reads need no
- * watchtower. A miss decides nothing. Owned by the event loop.
+ * watchtower. A miss decides nothing. Owned by the client loop.
  */
 final class RecentOutcomes {
-  static final int MAX_SIZE = 16_384;
+  private static final int MAX_SIZE = 16_384;
 
   private static final Codec<Outcome> CODEC = Codec.of(Outcome.class);
 
@@ -32,7 +32,7 @@ final class RecentOutcomes {
   // Hash chains of sequence numbers, newest first. A chain ends at one that was overwritten.
   private final long[] newestByBucket = new long[MAX_SIZE];
   private final long[] previousByIndex = new long[MAX_SIZE];
-  private final Encoder encoder = new Encoder();
+
   private final long seed;
   private long firstSequence = 1;
   private long nextSequence = 1;
@@ -41,19 +41,23 @@ final class RecentOutcomes {
     this.seed = seed;
   }
 
-  /** Records a final or withdrawal outcome, and ignores any other. */
-  void recordOutcome(Outcome outcome) {
+  /** Returns the encoding of {@code outcome}, and records it if it is final or a withdrawal. */
+  Bytes encodeAndRecord(Outcome outcome) {
+    byte[] encoded = CODEC.encode(outcome);
     DebitEvidence debit = findDebit(outcome);
-    if (debit == null) {
-      return;
+    if (debit != null) {
+      recordOutcome(debit, encoded);
     }
-    CODEC.write(encoder.reset(), outcome);
+    return new Bytes(encoded);
+  }
+
+  private void recordOutcome(DebitEvidence debit, byte[] encoded) {
     int index = toIndex(nextSequence);
-    if (buffers[index] == null || buffers[index].length < encoder.size()) {
+    if (buffers[index] == null || buffers[index].length < encoded.length) {
       buffers[index] =
-          new byte[Math.ceilDiv(encoder.size(), BUFFER_STEP_BYTES) * BUFFER_STEP_BYTES];
+          new byte[Math.ceilDiv(encoded.length, BUFFER_STEP_BYTES) * BUFFER_STEP_BYTES];
     }
-    System.arraycopy(encoder.getBuffer(), 0, buffers[index], 0, encoder.size());
+    System.arraycopy(encoded, 0, buffers[index], 0, encoded.length);
     hashCodes[index] = debit.transfer().id().mixWith(seed);
     int bucket = toIndex(hashCodes[index]);
     previousByIndex[index] = newestByBucket[bucket];

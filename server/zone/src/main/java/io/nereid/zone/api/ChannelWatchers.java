@@ -1,4 +1,4 @@
-package io.nereid.zone.leader;
+package io.nereid.zone.api;
 
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
@@ -18,15 +18,15 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each released block's records to the open streams. Owned by the event loop. */
-public final class ChannelWatchers {
+/** Passes each released block's records to the open streams. Owned by the client loop. */
+final class ChannelWatchers {
   /** Each watcher multiplies the work of a credit, and a channel's owner can open any number. */
   private static final int MAX_WATCHERS_PER_CHAIN = 256;
 
   private static final int MAX_WATCHERS = 262_144;
 
   /** An open stream, or a gateway's subscription. */
-  public interface Watcher {
+  interface Watcher {
     /** {@code credit} is null for a state, whose finality a later block decides. */
     void onAdvanced(long sequence, @Nullable CreditRecord credit);
 
@@ -49,7 +49,7 @@ public final class ChannelWatchers {
   private int watcherCount;
 
   /** Closes {@code watcher} if too many streams are open. */
-  public void add(Address channel, ChainName chain, Watcher watcher) {
+  void add(Address channel, ChainName chain, Watcher watcher) {
     if (!tryAdd(channel, chain, watcher, Watcher::isVerified)) {
       watcher.onClosed(ChainStream.TOO_MANY_STREAMS);
     }
@@ -76,7 +76,7 @@ public final class ChannelWatchers {
     return true;
   }
 
-  public void remove(Address channel, ChainName chain, Watcher watcher) {
+  void remove(Address channel, ChainName chain, Watcher watcher) {
     Key key = new Key(channel.key(), chain);
     List<Watcher> chainWatchers = watchers.get(key);
     if (chainWatchers != null && chainWatchers.remove(watcher)) {

@@ -1,22 +1,20 @@
-package io.nereid.gateway;
+package io.nereid.runtime.http;
 
-import io.nereid.runtime.Mailbox;
-import io.nereid.runtime.http.HttpExchange;
-import io.nereid.runtime.http.HttpRequest;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /** The core loop's view of a client loop's exchange, for the routes that answer in one piece. */
-final class RelayedExchange implements HttpExchange {
+public final class RelayedExchange implements HttpExchange {
   private final HttpExchange target;
   private final HttpRequest request;
-  private final Mailbox<Runnable> mailbox;
+  private final Executor executor;
   private boolean isComplete;
 
-  /** Must be called on the loop of {@code target}, to which {@code mailbox} leads. */
-  RelayedExchange(HttpExchange target, Mailbox<Runnable> mailbox) {
+  /** Must be called on the loop of {@code target}, to which {@code executor} leads. */
+  public RelayedExchange(HttpExchange target, Executor executor) {
     this.target = target;
     this.request = target.getRequest();
-    this.mailbox = mailbox;
+    this.executor = executor;
   }
 
   @Override
@@ -27,7 +25,7 @@ final class RelayedExchange implements HttpExchange {
   @Override
   public void respond(int status, Map<String, String> headers, byte[] body) {
     isComplete = true;
-    mailbox.post(() -> target.respond(status, headers, body));
+    executor.execute(() -> target.respond(status, headers, body));
   }
 
   @Override

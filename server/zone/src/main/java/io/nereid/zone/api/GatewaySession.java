@@ -1,4 +1,4 @@
-package io.nereid.zone.leader;
+package io.nereid.zone.api;
 
 import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ApiError;
@@ -13,7 +13,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One gateway's subscriptions at a group's leader, and the notices for it. Owned by the event loop.
+ * One gateway's subscriptions at a group's leader, and the notices for it. Owned by the client
+ * loop.
  */
 final class GatewaySession {
   private final GatewaySessions owner;
@@ -136,8 +137,7 @@ final class GatewaySession {
     if (feed != null) {
       GatewaySubscriber subscriber = new GatewaySubscriber(this, subscription, feed);
       subscribers.put(subscription.id(), subscriber);
-      subscriber.start();
-      owner.scheduleVerification(subscriber);
+      subscriber.start(() -> owner.scheduleVerification(subscriber));
     } else if (owner.hasZone(zone)) {
       waiting.put(subscription.id(), subscription);
     } else {

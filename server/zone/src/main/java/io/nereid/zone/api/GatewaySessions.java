@@ -1,9 +1,7 @@
-package io.nereid.zone.leader;
+package io.nereid.zone.api;
 
 import io.nereid.peer.gateway.GatewayEndpoint;
 import io.nereid.peer.gateway.GatewayTopics;
-import io.nereid.runtime.Cancellable;
-import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
@@ -23,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A group replica's sessions with the gateways, while it leads any zone. A new leader gets all of
  * the group's subscriptions at once, so it verifies their tokens in the background, and a token at
- * once only if its channel has news. Owned by the event loop.
+ * once only if its channel has news. Owned by the client loop.
  */
-public final class GatewaySessions {
+final class GatewaySessions {
   private static final int MAX_TOKENS_PER_CHECK = 256;
 
   /** Frees a dead gateway's streams within the 5 s in which their clients reconnect. */
@@ -45,12 +43,12 @@ public final class GatewaySessions {
   private final Deque<GatewaySubscriber> unverified = new ArrayDeque<>();
 
   private List<GatewayTopics.ZoneStatus> zoneStatuses = List.of();
-  private Cancellable timer = () -> {};
+
   private long term;
   private long tickCount;
   private boolean isVerifying;
 
-  public GatewaySessions(Environment env, Topology topology) {
+  GatewaySessions(ClientEnvironment env, Topology topology) {
     this.loop = env.loop();
     this.endpoint = new GatewayEndpoint(loop, env.network());
     this.groupZones = topology.getGroup(env.network().getLocalNode().zone());
@@ -58,7 +56,7 @@ public final class GatewaySessions {
     endpoint.setUpdateListener(this::onUpdate);
   }
 
-  public GatewayEndpoint getEndpoint() {
+  GatewayEndpoint getEndpoint() {
     return endpoint;
   }
 
@@ -67,7 +65,6 @@ public final class GatewaySessions {
     if (feeds.isEmpty()) {
       term = loop.getRandom().nextLong(1, Long.MAX_VALUE);
       gateways.forEach(gateway -> startSession(gateway, 0));
-      timer = loop.scheduleRepeating(GatewayTopics.HEARTBEAT_PERIOD, this::onTick);
     }
     feeds.put(feed.getZone(), feed);
     sessions.values().forEach(session -> session.startZone(feed.getZone()));
@@ -78,7 +75,7 @@ public final class GatewaySessions {
   void stopZone(int zone) {
     feeds.remove(zone);
     if (feeds.isEmpty()) {
-      timer.cancel();
+
       sessions.values().forEach(GatewaySession::close);
       sessions.clear();
       unverified.clear();
@@ -143,7 +140,8 @@ public final class GatewaySessions {
     return session;
   }
 
-  private void onTick() {
+  /** Must run every {@link GatewayTopics#HEARTBEAT_PERIOD} while a zone is served. */
+  void onTick() {
     if (sessions.isEmpty()) {
       return;
     }
@@ -156,7 +154,7 @@ public final class GatewaySessions {
         startSession(gateway, 0);
       }
     }
-    feeds.values().forEach(ZoneFeed::onTick);
+
     announceZones();
   }
 
