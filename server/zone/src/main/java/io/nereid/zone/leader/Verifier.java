@@ -8,8 +8,12 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +32,11 @@ final class Verifier {
    * take less time on the loop than two thread wake-ups add.
    */
   private static final int MIN_WORKER_SIGNATURES = 32;
+
+  /** A worker that takes longer for a small task has lost its core, so the loop repeats it. */
+  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final int MAX_HEDGED_SIGNATURES = 64;
 
   /** A block's segments for the zones of one group arrive within a few rounds. */
   private static final int MAX_REMEMBERED_HEADERS = 1_024;
@@ -51,6 +60,20 @@ final class Verifier {
     }
   }
 
+  /** Checks that a worker has. */
+  private static final class Task {
+    final List<Check> checks;
+    final int signatureCount;
+    final long startNanos;
+    volatile boolean isFinished;
+
+    Task(List<Check> checks, int signatureCount, long startNanos) {
+      this.checks = checks;
+      this.signatureCount = signatureCount;
+      this.startNanos = startNanos;
+    }
+  }
+
   private record HeaderId(PublicKey key, SignedHeader signed) {}
 
   private final EventLoop loop;
@@ -58,7 +81,8 @@ final class Verifier {
   private final LinkedHashMap<PublicKey, Check> keyChecks = new LinkedHashMap<>();
   private List<Check> checks = new ArrayList<>();
   private int signatureCount;
-  private int runningTaskCount;
+  private final Deque<Task> runningTasks = new ArrayDeque<>();
+  private Cancellable hedgeTimer = () -> {};
 
   /** Non-null once the round has all its checks. */
   private @Nullable Runnable onVerified;
@@ -116,7 +140,7 @@ final class Verifier {
 
   /** Starts on the checks added so far, if they are enough for a worker and one is free. */
   void verifyFullBatches() {
-    if (signatureCount >= MIN_WORKER_SIGNATURES && runningTaskCount < loop.getWorkerCount()) {
+    if (signatureCount >= MIN_WORKER_SIGNATURES && runningTasks.size() < loop.getWorkerCount()) {
       startTasks();
     }
   }
@@ -127,10 +151,10 @@ final class Verifier {
     if (signatureCount >= MIN_WORKER_SIGNATURES) {
       startTasks();
     } else {
-      List<Check> task = takeChecks();
-      runningTaskCount++;
-      finishTask(task, runChecks(task));
+      List<Check> last = takeChecks();
+      storeResults(last, runChecks(last));
     }
+    continueRound();
   }
 
   private List<Check> takeChecks() {
@@ -149,9 +173,11 @@ final class Verifier {
     for (int end = 1; end <= round.size(); end++) {
       count += round.get(end - 1).signatureCount;
       if (count >= signaturesPerTask || end == round.size()) {
-        List<Check> task = round.subList(start, end);
-        runningTaskCount++;
-        loop.compute(() -> runChecks(task), results -> finishTask(task, results));
+        Task task = new Task(round.subList(start, end), count, loop.nanoTime());
+        runningTasks.add(task);
+        loop.compute(
+            () -> task.isFinished ? new boolean[0] : runChecks(task.checks),
+            results -> finishTask(task, results));
         start = end;
         count = 0;
       }
@@ -162,14 +188,35 @@ final class Verifier {
     return SignatureBatch.verifyGroups(task, (check, batch) -> check.collector.accept(batch));
   }
 
-  private void finishTask(List<Check> task, boolean[] results) {
+  private static void storeResults(List<Check> task, boolean[] results) {
     for (int i = 0; i < results.length; i++) {
       task.get(i).isValid = results[i];
     }
+  }
+
+  private void finishTask(Task task, boolean[] results) {
+    if (!task.isFinished) {
+      task.isFinished = true;
+      storeResults(task.checks, results);
+      runningTasks.remove(task);
+      continueRound();
+    }
+  }
+
+  /** Ends a round that has all its results, or sets the timer that repeats its oldest task. */
+  private void continueRound() {
+    hedgeTimer.cancel();
     Runnable onDone = onVerified;
-    if (--runningTaskCount == 0 && onDone != null) {
+    Task oldest = runningTasks.peek();
+    if (onDone != null && oldest == null) {
       onVerified = null;
       onDone.run();
+    } else if (onDone != null && oldest != null && oldest.signatureCount <= MAX_HEDGED_SIGNATURES) {
+      hedgeTimer =
+          loop.schedule(
+              Duration.ofNanos(
+                  Math.max(0, oldest.startNanos + HEDGE_DELAY_NANOS - loop.nanoTime())),
+              () -> finishTask(oldest, runChecks(oldest.checks)));
     }
   }
 

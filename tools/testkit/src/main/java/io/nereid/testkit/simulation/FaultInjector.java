@@ -33,6 +33,7 @@ final class FaultInjector {
           Fault.BAD_LEDGER_SNAPSHOT,
           Fault.RESTORED_WATCHTOWERS);
 
+  private static final int MAX_CALL_LAG_MILLIS = 1_000;
   private static final int MAX_HISTORY_LAG_MILLIS = 1_000;
 
   private final RunContext context;
@@ -131,6 +132,15 @@ final class FaultInjector {
   private void pauseHost(Host host, int zone) {
     if (random.nextInt(3) > 0) {
       holdHost(Fault.PAUSE, host, host::pause);
+      return;
+    }
+    if (random.nextBoolean()) {
+      // Its rounds go on, and its clients' calls arrive late.
+      Host replica = context.drawElement(context.cluster().listReplicas(zone));
+      replica.setExecutorDelay(Duration.ofMillis(random.nextInt(1, MAX_CALL_LAG_MILLIS)));
+      context.coverage().increment("zone.call_lags");
+      scheduleEnd(
+          Fault.PAUSE, "calls of " + replica, () -> replica.setExecutorDelay(Duration.ZERO));
       return;
     }
     // Its acceptor goes on acknowledging, and its history answers from an old state.
