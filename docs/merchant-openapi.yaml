@@ -32,6 +32,35 @@ paths:
           description: Success
           content: { application/json: { schema: { $ref: '#/components/schemas/Invoice' } } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/invoices/cancel:
+    post:
+      operationId: cancelInvoice
+      description: Cancel an open invoice. A paid one gives 409, and any other is returned unchanged.
+      security: [{ apiKey: [invoice] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/InvoiceCancellation' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Invoice' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/payments:
+    get:
+      operationId: listPayments
+      description: Page through the payments and deposits that the zone signed on these days.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/timeZone'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/PaymentList' } } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/payments/{sequence}:
     get:
       operationId: getPayment
@@ -45,6 +74,21 @@ paths:
           content: { application/json: { schema: { $ref: '#/components/schemas/Payment' } } }
         default: { $ref: '#/components/responses/Error' }
   /v1/refunds:
+    get:
+      operationId: listRefunds
+      description: Page through the refunds that the zone signed on these days.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/timeZone'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/DebitList' } } }
+        default: { $ref: '#/components/responses/Error' }
     post:
       operationId: createRefund
       description: Queue a refund, and wait for it to finish.
@@ -86,6 +130,21 @@ paths:
           content: { application/json: { schema: { $ref: '#/components/schemas/OutgoingPayment' } } }
         default: { $ref: '#/components/responses/Error' }
   /v1/payouts:
+    get:
+      operationId: listPayouts
+      description: Page through all other debits that the zone signed on these days.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/from'
+        - $ref: '#/components/parameters/to'
+        - $ref: '#/components/parameters/timeZone'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/limit'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/DebitList' } } }
+        default: { $ref: '#/components/responses/Error' }
     post:
       operationId: createPayout
       description: Queue all the rows, or none.
@@ -107,6 +166,19 @@ paths:
       security: [{ apiKey: [read] }]
       parameters:
         - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Payout' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/payouts/{id}/cancel:
+    post:
+      operationId: cancelPayout
+      description: Have the unpaid rows fail with the reason `cancelled`, and wait for the payout to complete.
+      security: [{ apiKey: [payout] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/waitMillis'
       responses:
         '200':
           description: Success
@@ -189,7 +261,7 @@ paths:
       security: [{ apiKey: [read] }]
       parameters:
         - { name: date, in: path, required: true, schema: { type: string, format: date } }
-        - { name: time_zone, in: query, schema: { type: string, default: UTC } }
+        - $ref: '#/components/parameters/timeZone'
       responses:
         '200':
           description: Success
@@ -240,6 +312,9 @@ components:
     waitMillis: { name: wait_millis, in: query, schema: { type: integer, minimum: 0, maximum: 30000, default: 5000 } }
     id: { name: id, in: path, required: true, schema: { type: string } }
     sequence: { name: sequence, in: path, required: true, schema: { type: integer, minimum: 1 } }
+    from: { name: from, in: query, required: true, schema: { type: string, format: date } }
+    to: { name: to, in: query, description: 'The last day, which is `from` by default.', schema: { type: string, format: date } }
+    timeZone: { name: time_zone, in: query, schema: { type: string, default: UTC } }
     after: { name: after, in: query, schema: { type: integer, minimum: 0, default: 0 } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
   responses:
@@ -270,9 +345,15 @@ components:
         amount: { $ref: '#/components/schemas/Integer' }
         description: { type: string }
         expires_at: { type: string, format: date-time }
-        status: { enum: [open, paid, expired] }
+        status: { enum: [open, paid, expired, cancelled] }
+        cancelled_at: { type: string, format: date-time }
         payment_sequence: { $ref: '#/components/schemas/Integer' }
         uri: { type: string, description: What the shopper pays. Absent in events. }
+    InvoiceCancellation:
+      type: object
+      required: [reference]
+      properties:
+        reference: { type: string }
     Payment:
       type: object
       required: [type, sequence, time, id, reference, amount, decimal_amount, status]
@@ -287,7 +368,36 @@ components:
         decimal_amount: { type: string }
         status: { enum: [final] }
         refunded_payment_id: { type: string }
-        receipt: { type: object, description: For `nereid receipt verify`. Absent in events. }
+        receipt: { type: object, description: For `nereid receipt verify`. Absent in events and lists. }
+    PaymentList:
+      type: object
+      required: [entries]
+      properties:
+        entries: { type: array, items: { $ref: '#/components/schemas/Payment' } }
+        next_after: { $ref: '#/components/schemas/Integer' }
+    Debit:
+      type: object
+      required: [type, sequence, time, id, counterparty, reference, amount, decimal_amount, status]
+      properties:
+        type: { enum: [refund_sent, payment_sent, withdrawal] }
+        sequence: { $ref: '#/components/schemas/Integer' }
+        time: { type: string, format: date-time }
+        id: { type: string, description: The `transfer_id` of its request. }
+        counterparty: { type: string }
+        reference: { type: string }
+        amount: { $ref: '#/components/schemas/Integer' }
+        decimal_amount: { type: string, description: 'Negative, as `amount` is.' }
+        status: { enum: [final, pending, withdrawal, delivered, reclaimed] }
+        finality_unknown: { type: boolean }
+        refunded_payment_id: { type: string }
+        request_id: { type: string, description: The id of its refund or payout. Absent if the database lacks that. }
+        row_index: { type: integer }
+    DebitList:
+      type: object
+      required: [entries]
+      properties:
+        entries: { type: array, items: { $ref: '#/components/schemas/Debit' } }
+        next_after: { $ref: '#/components/schemas/Integer' }
     NewRefund:
       type: object
       required: [payment_sequence, amount]
@@ -341,7 +451,7 @@ components:
       properties:
         sequence: { $ref: '#/components/schemas/Integer' }
         id: { type: string }
-        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_unmatched, payment_unconfirmed, deposit, invoice_expired, refund_final, refund_failed, payout_completed] }
+        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_after_cancellation, payment_unmatched, payment_unconfirmed, deposit, invoice_expired, refund_final, refund_failed, payout_completed] }
         invoice: { $ref: '#/components/schemas/Invoice' }
         payment: { $ref: '#/components/schemas/Payment' }
         refund: { $ref: '#/components/schemas/OutgoingPayment' }

@@ -264,7 +264,7 @@ class MerchantServerIT {
         assertError(shop.call("nrk_unknown", method, path, null, null), "unauthorized", "unknown");
       }
     }
-    assertThat(routeCount).isEqualTo(16);
+    assertThat(routeCount).isEqualTo(21);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.nereid.merchant.api.ChannelRoutes;
 import io.nereid.merchant.api.EventRoutes;
 import io.nereid.merchant.api.InvoiceRoutes;
 import io.nereid.merchant.api.LimitCharges;
+import io.nereid.merchant.api.ListRoutes;
 import io.nereid.merchant.api.PayoutRoutes;
 import io.nereid.merchant.api.RefundRoutes;
 import io.nereid.merchant.leader.LeaderElection;
@@ -78,6 +79,7 @@ public final class MerchantServer implements AutoCloseable {
           new LimitCharges(database, connection, signer.toCredentials(), monitors.getSpending());
       new RefundRoutes(database, viewer, zone, charges).addRoutes(api);
       new PayoutRoutes(database, signer.address(), connection, zone, charges).addRoutes(api);
+      new ListRoutes(database, viewer).addRoutes(api);
       new EventRoutes(database).addRoutes(api);
       new ChannelRoutes(database, viewer, election::isLeader).addRoutes(api);
       int port =

@@ -7,7 +7,11 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.HttpRequest;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** An authorized request. {@code pathParameters} are the segments that matched {@code {name}}. */
@@ -16,6 +20,9 @@ record ApiRequest(HttpRequest http, List<String> pathParameters, ApiKey key) {
       Pattern.compile("[\\w-][\\w.-]{0," + (RefundReference.MAX_KEY_BYTES - 1) + "}");
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 1_000;
+  private static final long DEFAULT_WAIT_MILLIS = 5_000;
+  private static final long MAX_WAIT_MILLIS = 30_000;
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(5);
 
   <T> T decodeBody(Class<T> type) {
     return Json.decodeStrictly(http.body().array(), type);
@@ -60,6 +67,24 @@ record ApiRequest(HttpRequest http, List<String> pathParameters, ApiKey key) {
 
   int getPageSize() {
     return (int) getQueryLong("limit", DEFAULT_PAGE_SIZE, 1, MAX_PAGE_SIZE);
+  }
+
+  /**
+   * Runs {@code start}, and refreshes its result until it is finished or {@code wait_millis} ends.
+   */
+  <T> T waitForResult(Supplier<T> start, UnaryOperator<T> refresh, Predicate<T> isFinished)
+      throws InterruptedException {
+    Duration timeout =
+        Duration.ofMillis(getQueryLong("wait_millis", DEFAULT_WAIT_MILLIS, 0, MAX_WAIT_MILLIS));
+    T result = start.get();
+    long startNanos = System.nanoTime();
+    Duration elapsed = Duration.ZERO;
+    while (!isFinished.test(result) && elapsed.compareTo(timeout) < 0) {
+      Thread.sleep(MIN_POLL_INTERVAL.plus(elapsed.dividedBy(16)));
+      result = refresh.apply(result);
+      elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+    return result;
   }
 
   static String requirePrintable(String field, String text) {

@@ -12,14 +12,11 @@ import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.DeadLetters;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Sql;
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
-import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -67,15 +64,8 @@ public record ChannelRoutes(Database database, ChannelViewer viewer, BooleanSupp
   }
 
   private DailySummary getSummary(ApiRequest request) {
-    String timeZone = request.http().query().getOrDefault("time_zone", "UTC");
-    try {
-      LocalDate date = LocalDate.parse(request.getPathId());
-      return DailySummary.listDays(viewer, date, date, ZoneId.of(timeZone)).getFirst();
-    } catch (DateTimeException e) {
-      throw new MalformedException(
-          "date is '%s' and time_zone is '%s', expected values such as 2027-01-31 and Europe/Paris"
-              .formatted(request.getPathId(), timeZone));
-    }
+    LocalDate date = DateRange.parseDate("date", request.getPathId());
+    return DailySummary.listDays(viewer, date, date, DateRange.parseTimeZone(request)).getFirst();
   }
 
   private StatusBody getStatus(Sql sql) {

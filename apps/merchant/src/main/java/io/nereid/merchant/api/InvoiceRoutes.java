@@ -14,12 +14,13 @@ import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Creates and reads invoices. An invoice's reference is its idempotency key. */
+/** Creates, reads and cancels invoices. An invoice's reference is its idempotency key. */
 public final class InvoiceRoutes {
   private static final long DEFAULT_LIFETIME_SECONDS = 900;
   private static final long MAX_LIFETIME_SECONDS = Duration.ofDays(366).toSeconds();
@@ -29,6 +30,8 @@ public final class InvoiceRoutes {
       long amount,
       @Nullable String description,
       @Nullable Long expiresInSeconds) {}
+
+  record Cancellation(String reference) {}
 
   record InvoiceBody(@JsonUnwrapped StoredInvoice invoice, String uri) {}
 
@@ -62,6 +65,7 @@ public final class InvoiceRoutes {
 
   public void addRoutes(ApiRouter router) {
     router.addRoute("POST", "/v1/invoices", ApiKey.Scope.INVOICE, this::createInvoice);
+    router.addRoute("POST", "/v1/invoices/cancel", ApiKey.Scope.INVOICE, this::cancelInvoice);
     router.addRoute("GET", "/v1/invoices", ApiKey.Scope.READ, this::getInvoice, "reference");
   }
 
@@ -99,8 +103,33 @@ public final class InvoiceRoutes {
   }
 
   private InvoiceBody getInvoice(ApiRequest request) {
+    return signInvoice(
+        readInvoice(References.requireValid(request.http().query().getOrDefault("reference", ""))));
+  }
+
+  private InvoiceBody cancelInvoice(ApiRequest request) {
     String reference =
-        References.requireValid(request.http().query().getOrDefault("reference", ""));
+        readInvoice(References.requireValid(request.decodeBody(Cancellation.class).reference))
+            .reference();
+    Instant now = zone.getNetworkTime();
+    StoredInvoice stored =
+        database.callInTransaction(
+            sql -> {
+              Invoices invoices = new Invoices(sql);
+              invoices.cancelInvoice(reference, now);
+              return Objects.requireNonNull(
+                  invoices.findInvoices(List.of(reference)).get(reference));
+            });
+    if (stored.status() == StoredInvoice.Status.PAID) {
+      throw new RequestException(
+          RequestException.Code.CONFLICT,
+          "the invoice '%s' was paid with payment_sequence %d; refund that instead"
+              .formatted(reference, stored.paymentSequence()));
+    }
+    return signInvoice(stored);
+  }
+
+  private StoredInvoice readInvoice(String reference) {
     StoredInvoice stored =
         database.canStore(reference)
             ? database
@@ -110,7 +139,7 @@ public final class InvoiceRoutes {
     if (stored == null) {
       throw RequestException.ofMissing("invoice", reference);
     }
-    return signInvoice(stored);
+    return stored;
   }
 
   /** Ed25519 is deterministic, so the URI need not be stored. */

@@ -27,7 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Queues and reads bulk payouts. A request queues all of its rows or none. */
+/** Queues, reads and cancels bulk payouts. A request queues all of its rows or none. */
 public record PayoutRoutes(
     Database database,
     Address address,
@@ -42,6 +42,8 @@ public record PayoutRoutes(
 
   public void addRoutes(ApiRouter router) {
     router.addRoute("POST", "/v1/payouts", ApiKey.Scope.PAYOUT, this::createPayout);
+    router.addRoute(
+        "POST", "/v1/payouts/{id}/cancel", ApiKey.Scope.PAYOUT, this::cancelPayout, "wait_millis");
     router.addRoute(
         "GET",
         "/v1/payouts/{id}",
@@ -84,6 +86,20 @@ public record PayoutRoutes(
           }
           return new Payouts(sql).getPayout(id);
         });
+  }
+
+  private Payout cancelPayout(ApiRequest request) throws InterruptedException {
+    String id = request.getPathId();
+    return request.waitForResult(
+        () ->
+            database.callInTransaction(
+                sql -> {
+                  Payout payout = new Payouts(sql).getPayout(id);
+                  new OutgoingPayments(sql).cancelPayout(id);
+                  return payout;
+                }),
+        _ -> database.call(sql -> new Payouts(sql).getPayout(id)),
+        Payout::completed);
   }
 
   private OutgoingPayment validateRow(String id, int index, Payment payment) {

@@ -12,7 +12,6 @@ import io.nereid.merchant.store.Sql;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.CreditRecord;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -20,10 +19,6 @@ import java.util.function.Function;
 /** Queues and reads refunds. A request waits a short time for its refund to finish. */
 public record RefundRoutes(
     Database database, ChannelViewer viewer, ZoneMonitor zone, LimitCharges charges) {
-  private static final long DEFAULT_WAIT_MILLIS = 5_000;
-  private static final long MAX_WAIT_MILLIS = 30_000;
-  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(5);
-
   record NewRefund(long paymentSequence, long amount) {}
 
   public void addRoutes(ApiRouter router) {
@@ -93,19 +88,10 @@ public record RefundRoutes(
   private OutgoingPayment waitForRefund(
       ApiRequest request, Function<ApiRequest, OutgoingPayment> enqueue)
       throws InterruptedException {
-    Duration timeout =
-        Duration.ofMillis(
-            request.getQueryLong("wait_millis", DEFAULT_WAIT_MILLIS, 0, MAX_WAIT_MILLIS));
-    OutgoingPayment refund = enqueue.apply(request);
-    String id = refund.id();
-    long startNanos = System.nanoTime();
-    Duration elapsed = Duration.ZERO;
-    while (!refund.isFinished() && elapsed.compareTo(timeout) < 0) {
-      Thread.sleep(MIN_POLL_INTERVAL.plus(elapsed.dividedBy(16)));
-      refund = database.call(sql -> getRefund(sql, id));
-      elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-    }
-    return refund;
+    return request.waitForResult(
+        () -> enqueue.apply(request),
+        refund -> database.call(sql -> getRefund(sql, refund.id())),
+        OutgoingPayment::isFinished);
   }
 
   private static OutgoingPayment getRefund(Sql sql, String id) {

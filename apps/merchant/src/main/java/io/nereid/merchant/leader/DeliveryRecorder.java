@@ -201,9 +201,11 @@ record DeliveryRecorder(
       return Event.Type.PAYMENT_DUPLICATE;
     } else if (invoice.isExpiredAt(delivery.timeMillis)) {
       return Event.Type.PAYMENT_LATE;
+    } else if (delivery.payment.amount() != invoice.amount()) {
+      return Event.Type.PAYMENT_WRONG_AMOUNT;
     }
-    return delivery.payment.amount() == invoice.amount()
-        ? Event.Type.INVOICE_PAID
-        : Event.Type.PAYMENT_WRONG_AMOUNT;
+    return invoice.status() == StoredInvoice.Status.CANCELLED
+        ? Event.Type.PAYMENT_AFTER_CANCELLATION
+        : Event.Type.INVOICE_PAID;
   }
 }

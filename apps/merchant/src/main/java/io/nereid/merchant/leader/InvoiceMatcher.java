@@ -180,10 +180,13 @@ final class InvoiceMatcher {
     if (invoice.isExpiredAt(Chain.CREDITS.getTime(credit))) {
       return Event.Type.PAYMENT_LATE;
     }
-    // An invoice that the credit could have paid was created after the credit.
-    return credit.credit().state().amount() == invoice.amount()
-        ? Event.Type.PAYMENT_UNMATCHED
-        : Event.Type.PAYMENT_WRONG_AMOUNT;
+    if (credit.credit().state().amount() != invoice.amount()) {
+      return Event.Type.PAYMENT_WRONG_AMOUNT;
+    }
+    // An open invoice that the credit could have paid was created after the credit.
+    return invoice.status() == StoredInvoice.Status.CANCELLED
+        ? Event.Type.PAYMENT_AFTER_CANCELLATION
+        : Event.Type.PAYMENT_UNMATCHED;
   }
 
   private static Invoices.Credit toInvoiceCredit(CreditRecord credit) {

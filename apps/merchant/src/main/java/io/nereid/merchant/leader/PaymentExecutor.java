@@ -85,11 +85,18 @@ final class PaymentExecutor {
           if (zone.isSealed()) {
             return sealedPayments.resolvePayment(payment);
           }
-          if (!links.tryStartPayment(key)) {
+          // A cancelled attempt neither needs the recipient's zone nor shows whether it is up.
+          boolean usesLink = attempt.cancelReason() == null;
+          if (usesLink && !links.tryStartPayment(key)) {
             return CompletableFuture.completedFuture(deferPayment(payment, "link_down"));
           }
           return sendPayment(payment, options)
-              .whenComplete((result, _) -> links.finishPayment(key, result))
+              .whenComplete(
+                  (result, _) -> {
+                    if (usesLink) {
+                      links.finishPayment(key, result);
+                    }
+                  })
               .thenCompose(
                   result ->
                       exceedsCap(result)

@@ -21,12 +21,17 @@ public record Event(
     @Nullable HistoryEntry payment,
     @Nullable OutgoingPayment refund,
     @Nullable Payout payout) {
-  /** Each credit has one event, of one of the first six types, but see {@link #ofDelivery}. */
+  /** Each credit has one event, of one of the first seven types, but see {@link #ofDelivery}. */
   public enum Type {
     INVOICE_PAID,
     PAYMENT_LATE,
     PAYMENT_DUPLICATE,
     PAYMENT_WRONG_AMOUNT,
+    /**
+     * It is never refunded automatically: a restore can reopen the invoice, and the refunded
+     * payment would then pay it.
+     */
+    PAYMENT_AFTER_CANCELLATION,
     PAYMENT_UNMATCHED,
     DEPOSIT,
     INVOICE_EXPIRED,

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** The table of invoices, by canonical reference. Only the leader changes a status. */
+/** The table of invoices, by canonical reference. Only the leader pays or expires one. */
 public record Invoices(Sql sql) {
   /** A credit with the canonical {@code reference}, and the time of its block. */
   public record Credit(String reference, long amount, long timeMillis, long sequence) {}
@@ -98,7 +98,7 @@ public record Invoices(Sql sql) {
         UPDATE invoices SET status = 'PAID', payment_sequence = credit.column4 FROM (VALUES :rows) AS credit
         WHERE reference = credit.column1 AND expires_at >= credit.column3 AND amount = CASE status WHEN 'OPEN' THEN credit.column2 END
           AND prior_credit_sequence BETWEEN credit.column5 AND credit.column4 - 1
-        RETURNING reference, amount, description, expires_at, status, payment_sequence
+        RETURNING reference, amount, description, expires_at, status, payment_sequence, cancelled_at
         """,
             credits,
             credit -> {
@@ -116,6 +116,15 @@ public record Invoices(Sql sql) {
             Invoices::readInvoice)
         .forEach(invoice -> paid.put(invoice.reference(), invoice));
     return paid;
+  }
+
+  /** Cancels the invoice {@code reference} if it is open. */
+  public void cancelInvoice(String reference, Instant now) {
+    lockInvoices();
+    sql.update(
+        "UPDATE invoices SET status = 'CANCELLED', cancelled_at = ? WHERE reference = ? AND status = 'OPEN'",
+        now.toEpochMilli(),
+        reference);
   }
 
   /** Waits for a concurrent {@link #payInvoices}, and keeps others out until the commit. */
@@ -152,12 +161,14 @@ public record Invoices(Sql sql) {
   }
 
   private static StoredInvoice readInvoice(ResultSet row) throws SQLException {
+    Long cancelledAt = Sql.readNullableLong(row, "cancelled_at");
     return new StoredInvoice(
         row.getString("reference"),
         row.getLong("amount"),
         row.getString("description"),
         Instant.ofEpochMilli(row.getLong("expires_at")).toString(),
         StoredInvoice.Status.valueOf(row.getString("status")),
-        Sql.readNullableLong(row, "payment_sequence"));
+        Sql.readNullableLong(row, "payment_sequence"),
+        cancelledAt == null ? null : Instant.ofEpochMilli(cancelledAt).toString());
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.merchant.store;
 
+import io.nereid.client.HistoryEntry;
 import io.nereid.merchant.store.ApiKeys.Spending;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Address;
@@ -7,8 +8,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The durable queue of refunds and payout rows. Any server adds to it, and the leader pays. */
@@ -82,6 +85,45 @@ public record OutgoingPayments(Sql sql) {
         OutgoingPayments::readPayment,
         id,
         kind.name());
+  }
+
+  /**
+   * Returns, by sequence, the requests that {@code debits} have paid. The chain pays each recipient
+   * and reference once, so they identify one even before its outcome is stored.
+   */
+  public Map<Long, OutgoingPayment> findRequests(List<HistoryEntry> debits) {
+    return sql
+        .queryRows(
+            """
+        SELECT outgoing_payments.*, debit.column4 AS debit_sequence FROM (VALUES :rows) AS debit JOIN outgoing_payments
+          ON reference = debit.column1 AND recipient = debit.column2 AND amount = debit.column3 AND status <> 'FAILED'
+        """,
+            debits,
+            debit ->
+                new Object[] {
+                  debit.reference(),
+                  String.valueOf(debit.counterparty()),
+                  -debit.amount(),
+                  debit.sequence()
+                },
+            row -> Map.entry(row.getLong("debit_sequence"), readPayment(row)))
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /**
+   * Has each queued row of the payout {@code id} fail at its next attempt, unless the chain has it.
+   */
+  public void cancelPayout(String id) {
+    // The leader's transactions start with this lock, so neither can deadlock on the rows.
+    sql.update("UPDATE leader SET epoch = epoch");
+    sql.update(
+        """
+        UPDATE outgoing_payments SET cancel_reason = 'cancelled', due_at = CASE WHEN due_at = ? THEN due_at ELSE 0 END
+        WHERE request_id = ? AND kind = 'PAYOUT' AND status = 'QUEUED' AND cancel_reason IS NULL
+        """,
+        IN_FLIGHT,
+        id);
   }
 
   /** Queues the refund {@code id} again. Returns false unless it had failed. */

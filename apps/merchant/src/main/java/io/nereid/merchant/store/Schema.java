@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /** Creates or upgrades the tables, and ties the database to one channel. */
 public final class Schema {
   /** Version N is the result of the scripts {@code schema-1.sql} to {@code schema-N.sql}. */
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private record Identity(long version, String channel) {}
 

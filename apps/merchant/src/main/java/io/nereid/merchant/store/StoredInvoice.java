@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expiresAt in ISO 8601
  * @param paymentSequence the credit that paid it, or 0 for a payment that only the ledger holds
+ * @param cancelledAt in ISO 8601
  */
 public record StoredInvoice(
     String reference,
@@ -15,12 +16,14 @@ public record StoredInvoice(
     String description,
     String expiresAt,
     Status status,
-    @Nullable Long paymentSequence) {
+    @Nullable Long paymentSequence,
+    @Nullable String cancelledAt) {
   /** Only an open invoice changes its status. */
   public enum Status {
     OPEN,
     PAID,
-    EXPIRED
+    EXPIRED,
+    CANCELLED
   }
 
   public Instant parseExpiry() {
@@ -32,13 +35,14 @@ public record StoredInvoice(
   }
 
   public StoredInvoice withPayment(long sequence) {
-    return new StoredInvoice(reference, amount, description, expiresAt, Status.PAID, sequence);
+    return new StoredInvoice(
+        reference, amount, description, expiresAt, Status.PAID, sequence, null);
   }
 
   /** Returns the invoice as it was after the credit {@code sequence}. */
   public StoredInvoice rewindTo(long sequence) {
     return paymentSequence == null || paymentSequence <= sequence
         ? this
-        : new StoredInvoice(reference, amount, description, expiresAt, Status.OPEN, null);
+        : new StoredInvoice(reference, amount, description, expiresAt, Status.OPEN, null, null);
   }
 }
