@@ -6,8 +6,8 @@
 
 **Cause.** The status was the zone's, which never changes.
 
-**Fix.** The ledger is asked, and a withdrawal is `pending` until it has paid.
+**Fix.** The ledger is asked, and a withdrawal is `pending` until it has paid, or `unknown` if it does not answer.
 
-**Test.** `SupportClientTest.withdrawalIsPendingUntilTheLedgerHasPaidIt`.
+**Test.** `SupportClientTest.withdrawalIsUnknownUntilTheLedgerAnswers`.
 
 **Cost.** One request to the ledger for each withdrawal in a result.

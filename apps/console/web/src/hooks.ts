@@ -1,4 +1,4 @@
-import { useEffect, useRef, useState } from 'preact/hooks';
+import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks';
 import { describeError } from './format.js';
 
 /** The last value that loaded, and the error of the last attempt if that failed. */
@@ -46,9 +46,14 @@ export interface Action<T> extends Polled<T> {
   readonly start: () => void;
 }
 
-/** Runs `run` on a click, unless it is still running. */
-export function useAction<T>(run: () => Promise<T>, describeFailure = describeError): Action<T> {
+/** Runs `run` on a click, unless it is still running. A change of `input` discards its error. */
+export function useAction<T>(
+  run: () => Promise<T>,
+  describeFailure = describeError,
+  input?: string,
+): Action<T> {
   const [state, setState] = useState<Polled<T>>({});
+  useLayoutEffect(() => setState(({ value }) => ({ value })), [input]);
   // A second click can arrive before the next render.
   const isRunning = useRef(false);
   const finish = (result: Polled<T>) => {

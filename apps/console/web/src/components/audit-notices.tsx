@@ -43,11 +43,15 @@ export function assessAudit({
   const { unverifiedZones } = result;
   if (unverifiedZones.length === 0) return { tone: 'good', label: 'Audit verified' };
   const isSealed = unverifiedZones.every((zone) => result.zones[zone]?.status === 'sealed');
+  const describeZone = (zone: number) =>
+    result.zones[zone]?.status === 'attested'
+      ? `Zone ${zone} is down: two of its watchtowers attest its last books.`
+      : `Zone ${zone} is unverified: it ${result.zones[zone]?.status === 'sealed' ? 'is sealed' : 'has no checkpoint in the cut'}.`;
   return {
     tone: isSealed ? 'good' : 'warning',
     label: isSealed ? 'Open zones audited' : 'Audit partial',
-    title: `Nothing proves the titles of zone ${unverifiedZones.join(', ')}.`,
-    message: 'The cut has no checkpoint from there. The other zones are verified.',
+    title: unverifiedZones.map(describeZone).join(' '),
+    message: 'The other zones are verified.',
   };
 }
 

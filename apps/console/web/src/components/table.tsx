@@ -12,16 +12,19 @@ export function Table<Row>({
   rows,
   emptyText,
   isStackable = false,
+  hasRowLabels = false,
 }: {
   columns: readonly Column<Row>[];
   rows: readonly Row[];
   emptyText?: string;
   /** On a phone, each row wraps instead of scrolling sideways. */
   isStackable?: boolean;
+  /** The same, with its column's title before each cell. */
+  hasRowLabels?: boolean;
 }) {
   if (rows.length === 0) return <p class="muted">{emptyText}</p>;
   return (
-    <div class={isStackable ? 'scroll stackable' : 'scroll'}>
+    <div class={isStackable || hasRowLabels ? 'scroll stackable' : 'scroll'}>
       <table>
         <thead>
           <tr>
@@ -35,13 +38,24 @@ export function Table<Row>({
         <tbody>
           {rows.map((row) => (
             <tr>
-              {columns.map(({ kind, renderCell }) => (
-                <td class={kind}>{renderCell(row)}</td>
+              {columns.map(({ title, kind, renderCell }) => (
+                <td class={kind} data-label={hasRowLabels ? title : undefined}>
+                  {renderCell(row)}
+                </td>
               ))}
             </tr>
           ))}
         </tbody>
       </table>
     </div>
+  );
+}
+
+/** It stays after the last page, and so keeps the keyboard's focus. */
+export function ShowOlderButton({ hasMore, onClick }: { hasMore: boolean; onClick: () => void }) {
+  return (
+    <button aria-disabled={!hasMore} onClick={() => hasMore && onClick()}>
+      Show older
+    </button>
   );
 }

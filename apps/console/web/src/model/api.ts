@@ -167,6 +167,7 @@ export interface SupportReport {
     readonly finality_unknown?: boolean;
   }[];
   readonly has_more: boolean;
+  readonly next_page?: string;
   readonly refusal?: { readonly time: string; readonly zone: number; readonly reason: string };
   readonly channels: readonly {
     readonly address: Address;
@@ -176,11 +177,11 @@ export interface SupportReport {
   readonly warnings: readonly string[];
 }
 
-export function searchPayments(subject: string, reference: string): Promise<SupportReport> {
+export function searchPayments(subject: string, reference: string, page?: string): Promise<SupportReport> {
   return fetchJson('support', {
     method: 'POST',
     headers: { 'content-type': 'application/json' },
-    body: JSON.stringify({ subject, reference: reference.trim() === '' ? undefined : reference }),
+    body: JSON.stringify({ subject, reference: reference.trim() === '' ? undefined : reference, page }),
     signal: AbortSignal.timeout(LEDGER_BLOCK_TIMEOUT_MILLIS),
   });
 }

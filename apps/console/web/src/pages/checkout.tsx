@@ -8,6 +8,7 @@ import { getInvoicePaymentId, InvoiceCard } from '../wallet/invoice-card.js';
 import { describeWalletError, parsePositiveAmount } from '../wallet/messages.js';
 import { PaymentNotices } from '../wallet/payment-notice.js';
 import { getPaymentId, type PaymentTracker } from '../wallet/payment-tracker.js';
+import { createShopInvoice } from '../wallet/shop-invoices.js';
 import { ShopPayments } from '../wallet/shop-payments.js';
 import { useAccount } from '../wallet/use-account.js';
 import type { PageProps } from './props.js';
@@ -40,11 +41,15 @@ function Checkout({
     3_600_000,
     uri,
   );
-  const creation = useAction(async () => {
-    const reference = `order-${crypto.randomUUID().slice(0, 8)}`;
-    const params = { amount: parsePositiveAmount(client, amount), reference, description };
-    setUri((await shop.wallet.createInvoice(params)).uri);
-  }, describeWalletError);
+  const creation = useAction(
+    async () => {
+      const reference = `order-${crypto.randomUUID().slice(0, 8)}`;
+      const params = { amount: parsePositiveAmount(client, amount), reference, description };
+      setUri((await createShopInvoice(client, shop.wallet, params)).uri);
+    },
+    describeWalletError,
+    JSON.stringify([description, amount]),
+  );
   const otherPayments = shopper
     .listPayments()
     .filter((payment) => !invoice || getPaymentId(payment) !== getInvoicePaymentId(invoice));
@@ -76,6 +81,7 @@ function Checkout({
             invoice={invoice}
             shop={shop.wallet}
             shopper={shopper}
+            onReplace={({ uri }) => setUri(uri)}
           />
         ) : (
           <Card title="Invoice">

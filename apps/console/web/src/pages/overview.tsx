@@ -189,7 +189,7 @@ export function OverviewPage({ network, overview }: PageProps) {
         />
       </div>
       <Card title="Zones" aside="Zones with a problem come first">
-        <Table columns={columns} rows={zones} />
+        <Table columns={columns} rows={zones} hasRowLabels />
       </Card>
     </>
   );

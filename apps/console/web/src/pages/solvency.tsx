@@ -101,7 +101,7 @@ function AuditReport({
           <Details
             entries={{
               Titles: formatMoney(result.titles, currency),
-              '+ Deposits not yet credited': formatMoney(result.uncreditedDeposits, currency),
+              '+ Uncredited deposits': formatMoney(result.uncreditedDeposits, currency),
               '+ Transfers in flight': formatMoney(result.inFlight, currency),
               '+ Withdrawals not yet paid': formatMoney(result.unpaidWithdrawals, currency),
               ...(result.unverifiedRemainder > 0n && {
@@ -143,7 +143,7 @@ function AuditReport({
         {describeNegativeTitles(result.zones, currency).map((text) => (
           <p class="muted">{text}</p>
         ))}
-        <Table columns={columns} rows={rows} />
+        <Table columns={columns} rows={rows} hasRowLabels />
       </Card>
     </>
   );

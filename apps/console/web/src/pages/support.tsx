@@ -9,7 +9,7 @@ import type { PageProps } from './props.js';
 export function SupportPage({ network }: PageProps) {
   const [subject, setSubject] = useState('');
   const [reference, setReference] = useState('');
-  const search = useAction(() => searchPayments(subject, reference));
+  const search = useAction(async () => ({ subject, report: await searchPayments(subject, reference) }));
   const formatAmount = (amount: string) => formatMoney(BigInt(amount), network.client.genesis.currency);
   return (
     <>
@@ -27,19 +27,31 @@ export function SupportPage({ network }: PageProps) {
         </form>
         <ErrorNotice error={search.error} />
       </Card>
-      {search.value && <Report report={search.value} formatAmount={formatAmount} />}
+      {search.value && <Report {...search.value} formatAmount={formatAmount} />}
     </>
   );
 }
 
 function Report({
+  subject,
   report,
   formatAmount,
 }: {
+  subject: string;
   report: SupportReport;
   formatAmount: (amount: string) => string;
 }) {
-  const { payments, refusal, channels, warnings } = report;
+  const [olderPages, setOlderPages] = useState<readonly SupportReport[]>([]);
+  const pages = [report, ...olderPages];
+  const { next_page: nextPage, has_more: hasMore } = pages.at(-1) ?? report;
+  const paging = useAction(async () =>
+    setOlderPages([...olderPages, await searchPayments(subject, '', nextPage)]),
+  );
+  const { refusal, channels } = report;
+  const warnings = [...new Set(pages.flatMap((page) => page.warnings))];
+  const payments = pages
+    .flatMap((page) => page.payments)
+    .sort((first, second) => Date.parse(second.time) - Date.parse(first.time));
   return (
     <>
       {warnings.map((warning) => (
@@ -53,7 +65,16 @@ function Report({
           {formatDateTime(new Date(refusal.time))}.
         </Notice>
       )}
-      {payments.length === 0 && !refusal && <Notice tone="neutral" title="No payment matches." />}
+      {payments.length === 0 && !refusal && (
+        <Notice
+          tone="neutral"
+          title={
+            warnings.length === 0
+              ? 'No payment matches.'
+              : 'The search cannot tell whether a payment matches.'
+          }
+        />
+      )}
       {channels.map(({ address, balance, exit }) => (
         <Card title="Channel">
           <Details
@@ -72,7 +93,7 @@ function Report({
         <Card
           title={sender === undefined ? 'Deposit' : 'Payment'}
           aside={
-            <Badge tone={status === 'pending' ? 'warning' : 'good'}>
+            <Badge tone={['pending', 'unknown'].includes(status) ? 'warning' : 'good'}>
               {finality_unknown ? 'pending, or already final' : status}
             </Badge>
           }
@@ -89,7 +110,12 @@ function Report({
           />
         </Card>
       ))}
-      {report.has_more && <p class="muted">There may be further payments.</p>}
+      {nextPage === undefined ? (
+        hasMore && <p class="muted">There may be further payments.</p>
+      ) : (
+        <ActionButton action={paging}>Show older</ActionButton>
+      )}
+      <ErrorNotice error={paging.error} />
     </>
   );
 }

@@ -1,15 +1,16 @@
-import type { Address, Credit, Debit, Nereid, Wallet } from '@nereid/sdk';
+import type { Address, Credit, Debit, Nereid, Receipt, Wallet } from '@nereid/sdk';
 import { useRef, useState } from 'preact/hooks';
-import { ActionButton, Card, Details, ErrorNotice, TextField } from '../components/basic.js';
-import { type Column, Table } from '../components/table.js';
+import { ActionButton, Badge, Card, Details, ErrorNotice, TextField } from '../components/basic.js';
+import { type Column, ShowOlderButton, Table } from '../components/table.js';
 import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
 import { BalanceCard } from '../wallet/balance-card.js';
-import { readNewest } from '../wallet/history.js';
+import { findRefundedId, readChain } from '../wallet/history.js';
 import { describeWalletError, parsePositiveAmount } from '../wallet/messages.js';
 import { payInvoice } from '../wallet/pay-invoice.js';
 import { PaymentNotices } from '../wallet/payment-notice.js';
 import { isUnresolved, type PaymentTracker } from '../wallet/payment-tracker.js';
+import { ReceiptButton } from '../wallet/receipt-button.js';
 import { useAccount } from '../wallet/use-account.js';
 import type { PageProps } from './props.js';
 
@@ -28,6 +29,8 @@ const DEBIT_KINDS: Record<Debit['status'], string> = {
 };
 
 interface HistoryRow {
+  readonly id: string;
+  readonly receipt?: Receipt;
   readonly time: Date;
   readonly kind: string;
   readonly counterparty?: Address;
@@ -88,29 +91,41 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
     const terms = { recipient, amount, reference };
     return tracker.trackPayment(terms, (options) => tracker.wallet.pay(terms, options));
   };
-  const payment = useAction(async () => {
-    sentFormText.current = formText;
-    const result = await (invoice.value ? payInvoice(client, tracker, invoice.value) : payAddress());
-    if (result?.status === 'abandoned' || result?.status === 'not_sent') return;
-    if (latestFormText.current !== formText) return;
-    // An empty form cannot be sent, so a second click pays nothing however late it comes.
-    if (isInvoice) setRecipientText('');
-    setAmountText('');
-    setReferenceText('');
-  }, describeWalletError);
+  const payment = useAction(
+    async () => {
+      sentFormText.current = formText;
+      const result = await (invoice.value ? payInvoice(client, tracker, invoice.value) : payAddress());
+      if (result?.status === 'abandoned' || result?.status === 'not_sent') return;
+      if (latestFormText.current !== formText) return;
+      // An empty form cannot be sent, so a second click pays nothing however late it comes.
+      if (isInvoice) setRecipientText('');
+      setAmountText('');
+      setReferenceText('');
+    },
+    describeWalletError,
+    formText,
+  );
+  const editField = (setText: (text: string) => void) => (text: string) => {
+    setText(text);
+    tracker.dismissFailures();
+  };
 
   return (
     <Card title="Send a payment">
       <form onSubmit={(event) => event.preventDefault()}>
-        <TextField label="Address or invoice" value={recipientText} onChange={setRecipientText} />
+        <TextField label="Address or invoice" value={recipientText} onChange={editField(setRecipientText)} />
         {!isInvoice && (
-          <TextField label={`Amount, ${currency.code}`} value={amountText} onChange={setAmountText} />
+          <TextField
+            label={`Amount, ${currency.code}`}
+            value={amountText}
+            onChange={editField(setAmountText)}
+          />
         )}
         {!isInvoice && (
           <TextField
             label="Reference (optional; a recipient is paid once per reference)"
             value={referenceText}
-            onChange={setReferenceText}
+            onChange={editField(setReferenceText)}
           />
         )}
         {invoice.value && (
@@ -119,6 +134,13 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
               For: invoice.value.description,
               Merchant: <code>{invoice.value.merchant}</code>,
               Amount: formatMoney(invoice.value.amount, currency),
+              Reference: invoice.value.reference,
+              Expires: (
+                <>
+                  {formatDateTime(Number(invoice.value.expiresAt))}{' '}
+                  {invoice.value.expiresAt < Date.now() && <Badge tone="warning">Expired</Badge>}
+                </>
+              ),
             }}
           />
         )}
@@ -141,8 +163,7 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
 
 function HistoryCard({ client, wallet }: { client: Nereid; wallet: Wallet }) {
   const [rowCount, setRowCount] = useState(PAGE_LENGTH);
-  // One more row than is shown tells whether there are older ones.
-  const { value: rows, error } = usePoll(() => fetchHistory(wallet, rowCount + 1), 1000);
+  const { value: rows, error } = usePoll(() => fetchHistory(wallet), 1000);
   const columns: Column<HistoryRow>[] = [
     {
       title: 'Amount',
@@ -156,10 +177,15 @@ function HistoryCard({ client, wallet }: { client: Nereid; wallet: Wallet }) {
       renderCell: ({ counterparty }) =>
         counterparty ? <code title={counterparty}>{shortenAddress(counterparty)}</code> : NO_VALUE,
     },
+    { title: 'Reference', kind: 'wrap', renderCell: ({ reference = NO_VALUE }) => reference },
     {
-      title: 'Reference',
-      kind: 'wrap',
-      renderCell: ({ reference = NO_VALUE }) => (reference.startsWith('refund:') ? 'Refund' : reference),
+      title: '',
+      renderCell: ({ id, receipt }) =>
+        receipt && (
+          <div class="row actions">
+            <ReceiptButton id={id} receipt={receipt} currency={client.genesis.currency} />
+          </div>
+        ),
     },
   ];
   return (
@@ -169,27 +195,30 @@ function HistoryCard({ client, wallet }: { client: Nereid; wallet: Wallet }) {
       )}
       {error !== undefined && <p class="muted">The history cannot be read now, so it may lack entries.</p>}
       {rows && rows.length > PAGE_LENGTH && (
-        <button
-          aria-disabled={rows.length <= rowCount}
-          onClick={() => rows.length > rowCount && setRowCount(rowCount + PAGE_LENGTH)}
-        >
-          Show older
-        </button>
+        <ShowOlderButton
+          hasMore={rows.length > rowCount}
+          onClick={() => setRowCount(rowCount + PAGE_LENGTH)}
+        />
       )}
     </Card>
   );
 }
 
-async function fetchHistory(wallet: Wallet, count: number): Promise<HistoryRow[]> {
-  const [credits, debits] = await Promise.all([
-    readNewest(wallet.credits, count),
-    readNewest(wallet.debits, count),
-  ]);
+async function fetchHistory(wallet: Wallet): Promise<HistoryRow[]> {
+  const [credits, debits] = await Promise.all([readChain(wallet.credits), readChain(wallet.debits)]);
+  const paidReferences = new Map<string | undefined, string>(
+    debits.map(({ id, reference }) => [id, reference]),
+  );
+  const describeReference = ({ reference }: Credit) => {
+    const paidReference = paidReferences.get(findRefundedId(reference));
+    return paidReference === undefined ? reference : `Refund of ${paidReference}`;
+  };
   const rows = [
     ...credits.map((credit) => ({
       ...credit,
       kind: CREDIT_KINDS[credit.source],
       counterparty: credit.sender,
+      reference: describeReference(credit),
     })),
     ...debits.map((debit) => ({
       ...debit,
@@ -198,5 +227,5 @@ async function fetchHistory(wallet: Wallet, count: number): Promise<HistoryRow[]
       amount: -debit.amount,
     })),
   ];
-  return rows.sort((first, second) => second.time.getTime() - first.time.getTime()).slice(0, count);
+  return rows.sort((first, second) => second.time.getTime() - first.time.getTime());
 }

@@ -1,15 +1,20 @@
 import type { Chain, Credit, Debit } from '@nereid/sdk';
 import { READ_OPTIONS } from './use-account.js';
 
-/** Returns the last `count` entries of `chain`, or of those with `reference`, newest first. */
-export async function readNewest<E extends Credit | Debit>(
-  chain: Chain<E>,
-  count: number,
-  reference?: string,
-): Promise<E[]> {
-  const { headSequence } = await chain.getPage({ ...READ_OPTIONS, limit: 1 });
-  const from = reference === undefined && headSequence > count ? headSequence - BigInt(count - 1) : 1n;
-  const entries: E[] = [];
-  for await (const entry of chain.list({ ...READ_OPTIONS, from, reference })) entries.push(entry);
-  return entries.reverse().slice(0, count);
+const entriesByChain = new WeakMap<object, (Credit | Debit)[]>();
+
+/** Returns all of `chain`, oldest first. It reads only the entries that are new or were pending. */
+export async function readChain<E extends Credit | Debit>(chain: Chain<E>): Promise<readonly E[]> {
+  const known = (entriesByChain.get(chain) ?? []) as E[];
+  const firstUnsettled = known.findIndex((entry: Credit | Debit) =>
+    'status' in entry ? entry.status === 'pending' : entry.isDeliveryUnknown,
+  );
+  const entries = known.slice(0, firstUnsettled < 0 ? undefined : firstUnsettled);
+  for await (const entry of chain.list({ ...READ_OPTIONS, from: BigInt(entries.length + 1) }))
+    entries.push(entry);
+  entriesByChain.set(chain, entries);
+  return entries;
 }
+
+/** Returns the id of the payment that `reference` refunds, if it is that of a refund. */
+export const findRefundedId = (reference = '') => /^refund:([0-9a-f]{64}):/.exec(reference)?.[1];

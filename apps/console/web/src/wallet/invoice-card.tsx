@@ -1,12 +1,14 @@
 import { type Invoice, type InvoiceState, type Nereid, parseAddress, type Wallet } from '@nereid/sdk';
-import { ActionButton, Badge, Card, Details, ErrorNotice, type Tone } from '../components/basic.js';
+import { ActionButton, Badge, Card, Details, ErrorNotice, Notice, type Tone } from '../components/basic.js';
 import { QrCode } from '../components/qr-code.js';
-import { formatDateTime, formatMoney, shortenAddress } from '../format.js';
+import { formatDateTime, formatDecimal, formatMoney, shortenAddress } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
+import { findRefundedId, readChain } from './history.js';
 import { describeWalletError } from './messages.js';
 import { payInvoice } from './pay-invoice.js';
 import { PaymentNotices } from './payment-notice.js';
 import { getPaymentId, type PaymentTracker } from './payment-tracker.js';
+import { createShopInvoice } from './shop-invoices.js';
 import { READ_OPTIONS } from './use-account.js';
 
 const STATUSES: Record<InvoiceState['status'], [Tone, string]> = {
@@ -21,23 +23,33 @@ interface Props {
   readonly invoice: Invoice;
   readonly shop: Wallet;
   readonly shopper: PaymentTracker;
+  readonly onReplace: (invoice: Invoice) => void;
 }
 
 export const getInvoicePaymentId = ({ merchant, reference }: Invoice) =>
   getPaymentId({ recipient: merchant, reference });
 
-export function InvoiceCard({ client, invoice, shop, shopper }: Props) {
+export function InvoiceCard({ client, invoice, shop, shopper, onReplace }: Props) {
   const { currency } = client.genesis;
   const payment = useAction(() => payInvoice(client, shopper, invoice), describeWalletError);
-  const { value: state, error } = usePoll(() => shop.getInvoiceState(invoice, READ_OPTIONS), 500);
+  const { value: state, error } = usePoll(() => fetchState(shop, invoice), 500);
   const credit = state && 'payment' in state ? state.payment : undefined;
+  const received = state && !credit ? state.otherTotal : 0n;
+  // A wallet pays each reference once, so the rest needs an invoice of its own.
+  const restCreation = useAction(async () => {
+    const { description } = invoice;
+    const params = { amount: invoice.amount - received, reference: `${invoice.reference}-rest`, description };
+    onReplace(await createShopInvoice(client, shop, params));
+  }, describeWalletError);
   const [tone, label]: [Tone, string] =
     error !== undefined && !credit
       ? ['warning', 'The shop is offline']
       : state
-        ? STATUSES[state.status]
+        ? received > 0n
+          ? ['warning', 'Wrong amount']
+          : STATUSES[state.status]
         : ['neutral', 'Checking…'];
-  const isOpen = state?.status === 'open';
+  const isOpen = state?.status === 'open' && received === 0n;
   const payments = shopper
     .listPayments()
     .filter((tracked) => getPaymentId(tracked) === getInvoicePaymentId(invoice));
@@ -63,11 +75,25 @@ export function InvoiceCard({ client, invoice, shop, shopper }: Props) {
             : { Expires: formatDateTime(Number(invoice.expiresAt)) }),
         }}
       />
+      {received > 0n && (
+        <Notice
+          tone="warning"
+          title={`${formatDecimal(received, currency)} of ${formatMoney(invoice.amount, currency)} received.`}
+        >
+          {received < invoice.amount ? (
+            <>
+              Refund it below, or <ActionButton action={restCreation}>Invoice the rest</ActionButton>
+            </>
+          ) : (
+            'That covers the order. Refund any difference below.'
+          )}
+        </Notice>
+      )}
       <ActionButton action={payment} isPrimary={isOpen} isDisabled={!isOpen}>
         Pay with your wallet
       </ActionButton>
       <PaymentNotices payments={payments} currency={currency} />
-      <ErrorNotice error={payment.error} />
+      <ErrorNotice error={payment.error ?? restCreation.error} />
       {isOpen && (
         <details>
           <summary class="muted">Pay from a terminal</summary>
@@ -77,3 +103,15 @@ export function InvoiceCard({ client, invoice, shop, shopper }: Props) {
     </Card>
   );
 }
+
+/** `otherTotal` is what the shop has kept of the other payments with the invoice's reference. */
+async function fetchState(shop: Wallet, invoice: Invoice): Promise<InvoiceState & { otherTotal: bigint }> {
+  const state = await shop.getInvoiceState(invoice, READ_OPTIONS);
+  const ids = new Set<string | undefined>(state.otherCredits.map(({ id }) => id));
+  const debits = ids.size === 0 ? [] : await readChain(shop.debits);
+  const refunds = debits.filter(({ reference }) => ids.has(findRefundedId(reference)));
+  return { ...state, otherTotal: sumAmounts(state.otherCredits) - sumAmounts(refunds) };
+}
+
+const sumAmounts = (entries: readonly { amount: bigint }[]) =>
+  entries.reduce((total, { amount }) => total + amount, 0n);

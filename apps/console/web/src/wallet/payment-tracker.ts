@@ -47,6 +47,13 @@ export class PaymentTracker {
     return [...this.#payments.values()].reverse();
   }
 
+  /** Forgets the payments that moved no money, whose notices would seem to describe a corrected form. */
+  dismissFailures(): void {
+    for (const [id, { outcome }] of this.#payments)
+      if (['abandoned', 'not_sent', 'not_found'].includes(outcome.status)) this.#payments.delete(id);
+    this.#update(undefined);
+  }
+
   /** Returns the function that ends the subscription. */
   subscribe(listener: () => void): () => void {
     this.#listeners.add(listener);

@@ -1,39 +1,85 @@
-import { type Credit, type Currency, type Nereid, Receipt, type Wallet } from '@nereid/sdk';
-import { useState } from 'preact/hooks';
-import { ActionButton, Badge, Card, ErrorNotice } from '../components/basic.js';
-import { type Column, Table } from '../components/table.js';
-import { downloadJson } from '../download.js';
+import type { Credit, Nereid, Wallet } from '@nereid/sdk';
+import { useEffect, useRef, useState } from 'preact/hooks';
+import { Badge, Card, ErrorNotice } from '../components/basic.js';
+import { type Column, ShowOlderButton, Table } from '../components/table.js';
 import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
-import { useAction, usePoll } from '../hooks.js';
-import { readNewest } from './history.js';
+import { usePoll } from '../hooks.js';
+import { findRefundedId, readChain } from './history.js';
 import { describeWalletError } from './messages.js';
 import { PaymentNotices } from './payment-notice.js';
 import type { PaymentTracker } from './payment-tracker.js';
-import { READ_OPTIONS } from './use-account.js';
+import { ReceiptButton } from './receipt-button.js';
+import { type RefundablePayment, RefundDialog, refundPayment } from './refund-dialog.js';
+import { findInvoiceAmount } from './shop-invoices.js';
 
-const ROW_COUNT = 10;
+const PAGE_LENGTH = 10;
 
 interface Row {
   readonly credit: Credit;
-  /** A payment that the ledger has delivered has none. */
-  readonly receipt: Receipt | undefined;
   readonly refundedTotal: bigint;
+  /** An earlier payment has paid its invoice. */
+  readonly isDuplicate: boolean;
 }
 
-/** The payments that the shop has received, each with its receipt and a refund. */
+const foldText = (text: string) => text.normalize('NFC').trim().toLowerCase();
+
+/** The payments that the shop has received, each with its receipt and a refund. It returns duplicates. */
 export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTracker }) {
   const { currency } = client.genesis;
   const [search, setSearch] = useState('');
-  const reference = search.normalize('NFC').trim() || undefined;
-  const rows = usePoll(() => fetchRows(shop.wallet, reference), 1000, reference, describeWalletError);
+  const [rowCount, setRowCount] = useState(PAGE_LENGTH);
+  const [selected, setSelected] = useState<RefundablePayment>();
+  const [refundError, setRefundError] = useState<string>();
+  const rows = usePoll(() => fetchRows(client, shop.wallet), 1000, undefined, describeWalletError);
+  const matches = rows.value?.filter(({ credit }) =>
+    foldText(credit.reference ?? '').includes(foldText(search)),
+  );
+
+  const startRefund = (payment: RefundablePayment, amount: bigint) => {
+    setRefundError(undefined);
+    refundPayment(shop, payment, amount).catch((error: unknown) =>
+      setRefundError(describeWalletError(error)),
+    );
+  };
+  // One attempt for each visit of the page. After a failure the row still has its button.
+  const attemptedIds = useRef(new Set<string>());
+  useEffect(() => {
+    for (const { credit, refundedTotal, isDuplicate } of rows.value ?? []) {
+      if (!isDuplicate || !credit.receipt || refundedTotal > 0n || attemptedIds.current.has(credit.id))
+        continue;
+      attemptedIds.current.add(credit.id);
+      startRefund({ credit, receipt: credit.receipt, refundedTotal }, credit.amount);
+    }
+  }, [rows.value]);
+
+  const renderActions = ({ credit, refundedTotal }: Row) => {
+    const { receipt } = credit;
+    if (!receipt) return <span class="muted">Delivered by the ledger</span>;
+    const isRefunded = refundedTotal >= credit.amount;
+    return (
+      <div class="row actions">
+        {!isRefunded && refundedTotal > 0n && (
+          <span class="muted">{formatMoney(refundedTotal, currency)} refunded</span>
+        )}
+        <ReceiptButton id={credit.id} receipt={receipt} currency={currency} />
+        <button
+          aria-disabled={isRefunded}
+          onClick={() => isRefunded || setSelected({ credit, receipt, refundedTotal })}
+        >
+          {isRefunded ? 'Refunded' : refundedTotal > 0n ? 'Refund the rest' : 'Refund'}
+        </button>
+      </div>
+    );
+  };
   const columns: Column<Row>[] = [
     { title: 'Amount', kind: 'numeric', renderCell: ({ credit }) => formatMoney(credit.amount, currency) },
     {
       title: 'Reference',
       kind: 'wrap',
-      renderCell: ({ credit }) => (
+      renderCell: ({ credit, isDuplicate }) => (
         <>
-          {credit.reference} {credit.isLate && <Badge tone="warning">Late</Badge>}
+          {credit.reference} {credit.isLate && <Badge tone="warning">Late</Badge>}{' '}
+          {isDuplicate && <Badge tone="warning">Duplicate</Badge>}
         </>
       ),
     },
@@ -43,27 +89,7 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
       renderCell: ({ credit: { sender } }) =>
         sender ? <code title={sender}>{shortenAddress(sender)}</code> : NO_VALUE,
     },
-    {
-      title: '',
-      renderCell: ({ credit, receipt, refundedTotal }) =>
-        !receipt ? (
-          <span class="muted">Delivered by the ledger</span>
-        ) : (
-          <div class="row actions">
-            <button
-              onClick={() => downloadJson(`receipt-${credit.id.slice(0, 12)}.json`, Receipt.toJson(receipt))}
-            >
-              Receipt
-            </button>
-            <RefundButton
-              key={credit.id}
-              shop={shop}
-              row={{ credit, receipt, refundedTotal }}
-              currency={currency}
-            />
-          </div>
-        ),
-    },
+    { title: '', renderCell: renderActions },
   ];
   const searchField = (
     <input
@@ -76,66 +102,56 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
   );
   return (
     <Card title="Payments to the shop" aside={searchField}>
-      {rows.value && (
-        <Table
-          columns={columns}
-          rows={rows.value}
-          emptyText={reference === undefined ? 'None yet.' : 'No payment has this reference.'}
-          isStackable
-        />
+      {matches && (
+        <>
+          <Table
+            columns={columns}
+            rows={matches.slice(0, rowCount)}
+            emptyText={search.trim() === '' ? 'None yet.' : 'No payment has this reference.'}
+            isStackable
+          />
+          {matches.length > PAGE_LENGTH && (
+            <ShowOlderButton
+              hasMore={matches.length > rowCount}
+              onClick={() => setRowCount(rowCount + PAGE_LENGTH)}
+            />
+          )}
+        </>
       )}
       {/* Below the table, so that they move no Refund button under the pointer. */}
       <PaymentNotices payments={shop.listPayments()} currency={currency} />
-      <ErrorNotice error={rows.error} />
+      <ErrorNotice error={refundError ?? rows.error} />
+      {selected && (
+        <RefundDialog
+          client={client}
+          payment={selected}
+          onClose={() => setSelected(undefined)}
+          onConfirm={(amount) => {
+            setSelected(undefined);
+            startRefund(selected, amount);
+          }}
+        />
+      )}
     </Card>
   );
 }
 
-function RefundButton({
-  shop,
-  row: { credit, receipt, refundedTotal },
-  currency,
-}: {
-  shop: PaymentTracker;
-  row: Row & { readonly receipt: Receipt };
-  currency: Currency;
-}) {
-  const amount = credit.amount - refundedTotal;
-  // The key names the remainder, so that a repeated click refunds it once.
-  const key = refundedTotal === 0n ? 'full' : `rest-${amount}`;
-  const terms = {
-    recipient: receipt.debit.transfer.terms.sender,
-    amount,
-    reference: `refund:${credit.id}:${key}`,
-  };
-  const refund = useAction(
-    () => shop.trackPayment(terms, (options) => shop.wallet.refund({ receipt, amount, key }, options)),
-    describeWalletError,
-  );
-  const isRefunded = amount <= 0n || refund.value?.status === 'final';
-  return (
-    <>
-      <ActionButton action={refund} isDisabled={isRefunded}>
-        {isRefunded ? 'Refunded' : refundedTotal > 0n ? 'Refund the rest' : 'Refund'}
-      </ActionButton>
-      {!isRefunded && refundedTotal > 0n && (
-        <span class="muted">{formatMoney(refundedTotal, currency)} refunded</span>
-      )}
-      <ErrorNotice error={refund.error} />
-    </>
-  );
-}
-
-async function fetchRows(wallet: Wallet, reference: string | undefined): Promise<Row[]> {
-  const credits = await readNewest(wallet.credits, ROW_COUNT, reference);
-  const deliveries = reference === undefined ? [] : await wallet.findDeliveries(reference, READ_OPTIONS);
-  const rows = [...deliveries, ...credits].flatMap((credit) =>
-    credit.sender ? [{ credit, receipt: credit.receipt }] : [],
-  );
-  return Promise.all(
-    rows.map(async (row) => {
-      const { entries } = await wallet.debits.getPage({ ...READ_OPTIONS, refundsOf: row.credit.id });
-      return { ...row, refundedTotal: entries.reduce((total, { amount }) => total + amount, 0n) };
-    }),
-  );
+/** Returns every payment, newest first. */
+async function fetchRows(client: Nereid, wallet: Wallet): Promise<Row[]> {
+  const [credits, debits] = await Promise.all([readChain(wallet.credits), readChain(wallet.debits)]);
+  const refundedTotals = new Map<string | undefined, bigint>();
+  for (const { reference, amount } of debits) {
+    const id = findRefundedId(reference);
+    refundedTotals.set(id, (refundedTotals.get(id) ?? 0n) + amount);
+  }
+  const paidReferences = new Set<string>();
+  return credits
+    .filter(({ sender }) => sender)
+    .map((credit) => {
+      const reference = credit.reference ?? '';
+      const isDuplicate = paidReferences.has(reference);
+      if (findInvoiceAmount(client, wallet, reference) === credit.amount) paidReferences.add(reference);
+      return { credit, refundedTotal: refundedTotals.get(credit.id) ?? 0n, isDuplicate };
+    })
+    .reverse();
 }

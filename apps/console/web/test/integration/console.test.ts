@@ -41,6 +41,21 @@ const waitForBalance = (amount: string) =>
     .getByText(`${amount} USD`, { exact: true })
     .waitFor();
 
+const readInvoiceUri = () =>
+  page.evaluate(
+    () => Object.entries(localStorage).find(([name]) => name.endsWith(':invoice'))?.[1] as string,
+  );
+
+const readShopAddress = () =>
+  page.getByRole('region', { name: 'The shop', exact: true }).locator('code').first().innerText();
+
+async function createInvoice(amount: string): Promise<void> {
+  await page.getByLabel('Amount').fill(amount);
+  await clickButton('Create invoice');
+  await waitForText(`${amount} USD`, 'Invoice');
+  await waitForText('Awaiting payment');
+}
+
 async function enterPayment(recipient: string, amount: string, reference = ''): Promise<void> {
   await page.getByLabel('Address or invoice').fill(recipient);
   await page.getByLabel('Amount').fill(amount);
@@ -128,11 +143,16 @@ test('the shop finds a payment by its reference, downloads the receipt and refun
   await waitForText('20.00 USD', 'The shop');
   const payments = page.getByRole('region', { name: 'Payments to the shop' });
   const reference = await payments.getByRole('row', { name: '12.50' }).getByRole('cell').nth(1).innerText();
-  await page.getByLabel('Find by reference').fill(reference);
+  await page.getByLabel('Find by reference').fill(reference.toUpperCase());
   await payments.getByText('7.50 USD').waitFor({ state: 'detached' });
-  const [download] = await Promise.all([page.waitForEvent('download'), clickButton('Receipt')]);
+  await clickButton('Receipt');
+  await page.getByRole('dialog').getByText(reference.trim()).waitFor();
+  await saveScreenshot('a receipt');
+  const [download] = await Promise.all([page.waitForEvent('download'), clickButton('Download')]);
   assert.match(await cluster.runCli('receipt', 'verify', await download.path()), /12\.50 USD/);
+  await clickButton('Close');
   await getButton('Refund').dblclick();
+  await getButton('Confirm the refund').dblclick();
   await waitForText('7.50 USD', 'The shop');
   await page.reload();
   await getButton('Refunded').waitFor();
@@ -164,6 +184,10 @@ test('an expired invoice cannot be paid, and shows no outcome of an earlier one'
       .count(),
     0,
   );
+  await openPage('Wallet');
+  await page.getByLabel('Address or invoice').fill(await readInvoiceUri());
+  await waitForText('Expired', 'Send a payment');
+  await waitForText(/^order-/, 'Send a payment');
 });
 
 test('support finds a payment by its address, its id and its reference', async () => {
@@ -203,6 +227,7 @@ test("the wallet survives a reload, and explains each refusal in the shopper's t
     [recipient, '2.51', 'already used for 2.50 USD'],
   ] as const) {
     await enterPayment(address, amount, MARKUP);
+    await page.getByRole('alert').first().waitFor({ state: 'detached' });
     await clickButton('Pay');
     await waitForText(expected);
   }
@@ -322,6 +347,12 @@ test("at a phone's width no page scrolls sideways, and no amount breaks or is hi
           }),
         );
       assert.deepEqual(faults, [], `${name} at ${width} px`);
+      if (width !== 1024) {
+        const hiddenWidths = await page
+          .locator('.stackable')
+          .evaluateAll((tables) => tables.map((table) => table.scrollWidth - table.clientWidth));
+        assert.deepEqual(hiddenWidths.filter(Boolean), [], `${name} at ${width} px`);
+      }
       assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width, name);
       await saveScreenshot(`${name} at ${width} px`);
     }
@@ -413,13 +444,10 @@ test('a sealed zone is named to the shopper and to the shop, which can start aga
   await waitForText('Zone 0', 'The shop');
 });
 
-test('a double click on Refund returns only the payment that was under the pointer', async () => {
+test('a refund returns only the payment that its confirmation names', async () => {
   const payments = page.getByRole('region', { name: 'Payments to the shop' });
   for (const amount of ['1.00', '2.00', '3.00', '4.00']) {
-    await page.getByLabel('Amount').fill(amount);
-    await clickButton('Create invoice');
-    await waitForText(`${amount} USD`, 'Invoice');
-    await waitForText('Awaiting payment');
+    await createInvoice(amount);
     await clickButton('Pay with your wallet');
     await payments.getByRole('row', { name: `${amount} USD` }).waitFor();
   }
@@ -430,16 +458,26 @@ test('a double click on Refund returns only the payment that was under the point
 
   const offset = await getOffset();
   await getRefundButton('1.00').click();
+  await clickButton('Confirm the refund');
   await waitForText('Paid 1.00 USD.', 'Payments to the shop');
   assert.ok(Math.abs((await getOffset()) - offset) < 1, 'the notice has moved the rows');
-  // A new payment can still move another row under the second click.
-  await getRefundButton('3.00').hover();
-  await page.mouse.down({ clickCount: 2 });
-  await page.mouse.up({ clickCount: 2 });
+  await getRefundButton('3.00').dblclick();
+  await clickButton('Close');
+  // A new payment moves every row while the confirmation is open.
   await getRefundButton('2.00').click();
-  await waitForText('Paid 2.00 USD.', 'Payments to the shop');
-  assert.equal(await payments.getByText('Paid 3.00 USD.').count(), 0);
-  await waitForText('7.00 USD', 'The shop');
+  await cluster.runCli('wallet', 'create', '-w', 'other', '--zone', '0');
+  await cluster.runCli('wallet', 'deposit', '-w', 'other', '50');
+  await cluster.runCli('wallet', 'pay', '-w', 'other', await readShopAddress(), '0.50');
+  await payments.getByText('0.50 USD').waitFor();
+  await page.getByRole('dialog').getByText('2.00 USD on').waitFor();
+  await page.getByLabel('To refund').fill('2.01');
+  await clickButton('Confirm the refund');
+  await waitForText('must be at most 2.00 USD');
+  await saveScreenshot('a refund confirmation');
+  await page.getByLabel('To refund').fill('1.25');
+  await clickButton('Confirm the refund');
+  await payments.getByRole('row', { name: '2.00 USD' }).getByText('1.25 USD refunded').waitFor();
+  await waitForText('8.25 USD', 'The shop');
 });
 
 test('a notice names the amount that moved, whatever is typed later with its reference', async () => {
@@ -480,6 +518,7 @@ test('a partial refund is shown, and the rest can be refunded', async () => {
 
   await row.getByText('1.50 USD refunded').waitFor();
   await row.getByRole('button', { name: 'Refund the rest' }).click();
+  await clickButton('Confirm the refund');
   await waitForText('Paid 2.50 USD.', 'Payments to the shop');
   await row.getByRole('button', { name: 'Refunded' }).waitFor();
 });
@@ -517,10 +556,7 @@ test("an invoice is paid while another tab has the shop's wallet", async () => {
   const secondTab = await browserContext.newPage();
   await secondTab.goto(`${consoleUrl}#checkout`);
   await secondTab.getByText('This wallet is open in another tab.').waitFor();
-  const uri = await page.evaluate(
-    () => Object.entries(localStorage).find(([name]) => name.endsWith(':invoice'))?.[1] as string,
-  );
-  await page.getByLabel('Address or invoice').fill(uri);
+  await page.getByLabel('Address or invoice').fill(await readInvoiceUri());
   await clickButton('Pay');
   await waitForText('Paid 0.10 USD.');
   await secondTab.close();
@@ -546,4 +582,98 @@ test('the form explains a bad reference, and keeps what is typed during another 
   await waitForText('Paid 0.30 USD.');
   await page.getByText('Another payment is in progress.').waitFor({ state: 'detached' });
   assert.equal(await page.getByLabel('Amount').inputValue(), '0.40');
+});
+
+test('the shop marks and returns a second payment of an invoice', async () => {
+  await openPage('Checkout');
+  await createInvoice('0.70');
+  await clickButton('Pay with your wallet');
+  await waitForText('Received by the shop');
+  await cluster.runCli('wallet', 'pay', '-w', 'other', await readInvoiceUri(), '0.70');
+
+  const rows = page.getByRole('region', { name: 'Payments to the shop' }).getByRole('row', { name: '0.70' });
+  await rows.filter({ hasText: 'Duplicate' }).getByRole('button', { name: 'Refunded' }).waitFor();
+  assert.equal(await rows.getByRole('button', { name: 'Refund', exact: true }).count(), 1);
+  assert.match(await cluster.runCli('wallet', 'balance', '-w', 'other'), /49\.50/);
+});
+
+test('a short payment is shown as such, and the rest can be paid', async () => {
+  await createInvoice('10.00');
+  const reference = await page
+    .getByRole('region', { name: 'Invoice', exact: true })
+    .locator('dd')
+    .first()
+    .innerText();
+  const shopAddress = await readShopAddress();
+  await openPage('Wallet');
+  await enterPayment(shopAddress, '1.00', reference);
+  await clickButton('Pay');
+  await waitForText('Paid 1.00 USD.');
+  await openPage('Checkout');
+  await waitForText('1.00 of 10.00 USD received.');
+  assert.equal(await page.getByText('Awaiting payment').count(), 0);
+  await saveScreenshot('a short payment');
+
+  await clickButton('Invoice the rest');
+  await waitForText('9.00 USD', 'Invoice');
+  await waitForText('Awaiting payment');
+  await clickButton('Pay with your wallet');
+  await waitForText('Received by the shop');
+});
+
+test("the shop and support page through older payments, and a shopper's refund names its order", async () => {
+  const shopAddress = await readShopAddress();
+  const rows = Array.from({ length: 20 }, (_, index) => `${shopAddress},0.01,tip ${index}`);
+  await writeFile(join(cluster.directory, 'tips.csv'), ['recipient,amount,reference', ...rows].join('\n'));
+  await cluster.runCli('wallet', 'payouts', '-w', 'other', 'tips.csv');
+  const payments = page.getByRole('region', { name: 'Payments to the shop' });
+  await payments.getByText('tip 19').waitFor();
+  assert.equal(await payments.getByText(/^tip/).count(), 10);
+  await clickButton('Show older');
+  await payments.getByText('tip 0').waitFor();
+
+  await openPage('Wallet');
+  await waitForText(/^Refund of order-/, 'Recent activity');
+
+  await openPage('Support');
+  await page.getByLabel('Transfer id or address').fill(shopAddress);
+  await clickButton('Find');
+  await waitForText('tip 19');
+  assert.equal(await page.getByText('tip 0').count(), 0);
+  await clickButton('Show older');
+  await waitForText('tip 0');
+  await page.getByLabel('Reference').fill('refused or pending');
+  await clickButton('Find');
+  await waitForText('The search cannot tell');
+});
+
+test('every badge has a contrast of at least 4.5, in both colour schemes', async (context) => {
+  context.after(() => page.emulateMedia({ colorScheme: 'light' }));
+  for (const colorScheme of ['light', 'dark'] as const) {
+    await page.emulateMedia({ colorScheme });
+    const contrasts = await page.evaluate(() => {
+      const canvas = new OffscreenCanvas(1, 1).getContext('2d') as OffscreenCanvasRenderingContext2D;
+      const paintLuminance = (color: string) => {
+        canvas.fillStyle = color;
+        canvas.fillRect(0, 0, 1, 1);
+        const [red = 0, green = 0, blue = 0] = [...canvas.getImageData(0, 0, 1, 1).data].map((value) =>
+          value <= 10 ? value / 255 / 12.92 : ((value / 255 + 0.055) / 1.055) ** 2.4,
+        );
+        return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+      };
+      const surfaces = [document.body, document.querySelector('.card') as Element];
+      return ['primary', 'secondary', 'good', 'warning', 'critical', 'neutral'].flatMap((tone) =>
+        surfaces.map((surface) => {
+          const badge = surface.appendChild(document.createElement('span'));
+          badge.className = `badge ${tone}`;
+          paintLuminance(getComputedStyle(surface).backgroundColor);
+          const background = paintLuminance(getComputedStyle(badge).backgroundColor);
+          const text = paintLuminance(getComputedStyle(badge).color);
+          badge.remove();
+          return Math.max(background / text, text / background);
+        }),
+      );
+    });
+    assert.ok(Math.min(...contrasts) >= 4.5, `${colorScheme}: ${contrasts.join(', ')}`);
+  }
 });

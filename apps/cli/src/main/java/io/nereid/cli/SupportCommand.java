@@ -42,6 +42,12 @@ final class SupportCommand implements Callable<Integer> {
   @Nullable String reference;
 
   @Option(
+      names = "--page",
+      paramLabel = "CURSOR",
+      description = "The address's older payments, from the cursor that a search has printed.")
+  @Nullable String page;
+
+  @Option(
       names = "--key",
       paramLabel = "FILE",
       required = true,
@@ -57,7 +63,7 @@ final class SupportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    SupportLookup.Query query = SupportClient.parseQuery(subject, reference);
+    SupportLookup.Query query = SupportClient.parseQuery(subject, reference, page);
     SigningKey key = KeyFiles.read(keyFile);
     ClientConfig config = cluster.loadConfig();
     try (Connection connection = Connection.open(config)) {
@@ -77,7 +83,9 @@ final class SupportCommand implements Callable<Integer> {
                 .formatted(refusal.time(), refusal.zone(), Terminal.toLowerCase(refusal.reason())));
       }
       report.payments().forEach(payment -> lines.add(formatPayment(payment, amounts)));
-      if (report.hasMore()) {
+      if (report.nextPage() != null) {
+        lines.add("For older payments, add --page " + report.nextPage());
+      } else if (report.hasMore()) {
         lines.add("There may be further payments.");
       }
       report.channels().forEach(channel -> lines.add(formatChannel(channel, amounts)));

@@ -36,7 +36,7 @@ final class ConsoleApi {
   private record Configuration(ClientConfig network, boolean hasFaucet, boolean hasSupport) {}
 
   /** The body of {@code POST /api/support}. */
-  private record Search(String subject, @Nullable String reference) {}
+  private record Search(String subject, @Nullable String reference, @Nullable String page) {}
 
   private final SameOriginRouter routes;
   private int openRequestCount;
@@ -89,7 +89,8 @@ final class ConsoleApi {
           "/api/support",
           (request, _) -> {
             Search search = Json.decode(request.body().array(), Search.class);
-            return support.search(SupportClient.parseQuery(search.subject, search.reference));
+            return support.search(
+                SupportClient.parseQuery(search.subject, search.reference, search.page));
           });
     }
     if (faucet != null) {

@@ -15,6 +15,7 @@ import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.SupportLookup;
 import io.nereid.protocol.api.SupportLookup.Answer;
 import io.nereid.protocol.api.SupportLookup.ByChannel;
+import io.nereid.protocol.api.SupportLookup.ByChannelPage;
 import io.nereid.protocol.api.SupportLookup.ByTransfer;
 import io.nereid.protocol.api.WithdrawalView;
 import io.nereid.protocol.block.BlockHeader;
@@ -42,6 +43,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 public record SupportClient(NetworkClient network, SigningKey key, Duration timeout) {
   /** Half of what watchtowers allow, so that the clock may be off in either direction. */
   private static final long LIFETIME_MILLIS = ReadAuthorization.MAX_LIFETIME_MILLIS / 2;
+
+  /** The last state and the last credit of a page. */
+  private static final Pattern PAGE_CURSOR = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
   /** Parses a transfer id, or an address with an optional reference. */
   public static SupportLookup.Query parseQuery(String subject, @Nullable String reference) {
@@ -73,20 +79,54 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
     return new ByChannel(channel, reference);
   }
 
+  /**
+   * The same, continued at the {@code next_page} of an earlier report if {@code page} is not null.
+   */
+  public static SupportLookup.Query parseQuery(
+      String subject, @Nullable String reference, @Nullable String page) {
+    SupportLookup.Query query = parseQuery(subject, reference);
+    if (page == null) {
+      return query;
+    }
+    Matcher cursor = PAGE_CURSOR.matcher(page.strip());
+    if (!(query instanceof ByChannel byChannel) || reference != null || !cursor.matches()) {
+      throw new MalformedException(
+          "page is '"
+              + page
+              + "', expected the next_page of a search by address without a reference");
+    }
+    return new ByChannelPage(
+        byChannel.channel(), Long.parseLong(cursor.group(1)), Long.parseLong(cursor.group(2)));
+  }
+
   public CompletableFuture<SupportReport> search(SupportLookup.Query query) {
     Findings findings = new Findings();
     CompletableFuture<?> reads =
         switch (query) {
           case ByTransfer(Hash id) -> findTransfer(id, findings);
-          case ByChannel byChannel ->
-              network
-                  .getTopologyFollower()
-                  .discoverZone(byChannel.channel().zone(), timeout)
-                  .thenCompose(_ -> readChannel(byChannel, true, findings));
+          case ByChannel byChannel -> searchChannel(byChannel, listSpellings(byChannel), findings);
+          case ByChannelPage page ->
+              searchChannel(new ByChannel(page.channel(), null), List.of(page), findings);
         };
     return reads
         .thenCompose(_ -> checkWithdrawals(findings))
         .thenApply(_ -> findings.toReport(query));
+  }
+
+  private CompletableFuture<?> searchChannel(
+      ByChannel filter, List<? extends SupportLookup.Query> queries, Findings findings) {
+    return network
+        .getTopologyFollower()
+        .discoverZone(filter.channel().zone(), timeout)
+        .thenCompose(_ -> readChannel(filter, queries, true, findings));
+  }
+
+  private static List<ByChannel> listSpellings(ByChannel query) {
+    return query.reference() == null
+        ? List.of(query)
+        : References.listSpellings(query.reference()).stream()
+            .map(it -> new ByChannel(query.channel(), it))
+            .toList();
   }
 
   private CompletableFuture<?> findTransfer(Hash id, Findings findings) {
@@ -155,7 +195,7 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
             });
   }
 
-  /** Adds each withdrawal, as pending unless the ledger says that it has paid it. */
+  /** Adds each withdrawal, with the status that the ledger gives it. */
   private CompletableFuture<Void> checkWithdrawals(Findings findings) {
     return Futures.joinAll(
         findings.withdrawals.stream()
@@ -222,25 +262,28 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
             _ ->
                 Futures.joinAll(
                     channels.stream()
-                        .map(it -> readChannel(new ByChannel(it, null), false, findings))
+                        .map(it -> new ByChannel(it, null))
+                        .map(it -> readChannel(it, List.of(it), false, findings))
                         .toList()));
   }
 
   /** Adds the channel and its exit, which the ledger knows even if the watchtowers are lost. */
   private CompletableFuture<?> readChannel(
-      ByChannel query, boolean addsPayments, Findings findings) {
-    Address channel = query.channel();
-    List<ByChannel> queries =
-        query.reference() == null
-            ? List.of(query)
-            : References.listSpellings(query.reference()).stream()
-                .map(it -> new ByChannel(channel, it))
-                .toList();
+      ByChannel filter,
+      List<? extends SupportLookup.Query> queries,
+      boolean addsPayments,
+      Findings findings) {
+    Address channel = filter.channel();
     ServerGroup watchtowers = network.getWatchtowers(channel.zone());
     List<CompletableFuture<Answer>> answers =
         queries.stream()
             .map(
-                it -> fetchAnswer(watchtowers, it).thenCompose(answer -> verifyChannel(it, answer)))
+                it ->
+                    fetchAnswer(watchtowers, it)
+                        .thenCompose(
+                            answer ->
+                                verifyChannel(
+                                    it instanceof ByChannel spelling ? spelling : filter, answer)))
             .toList();
     CompletableFuture<Optional<Totals>> totals =
         Futures.emptyOn(
@@ -249,14 +292,19 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
                 .thenApply(
                     _ -> {
                       if (addsPayments) {
-                        answers.forEach(answer -> addPayments(channel, answer.join(), findings));
+                        answers.forEach(answer -> addPayments(filter, answer.join(), findings));
                       }
                       return computeTotals(
                           Objects.requireNonNull(answers.getFirst().join().heads()));
                     }));
-    return totals.thenAcceptBoth(
-        Futures.emptyOn(ErrorCode.UNAVAILABLE, network.getLedger().findExit(channel, timeout)),
-        (known, exit) -> findings.addChannel(channel, known, exit));
+    CompletableFuture<Optional<Optional<ExitView>>> exit =
+        Futures.emptyOn(ErrorCode.UNAVAILABLE, network.getLedger().findExit(channel, timeout));
+    CompletableFuture<Optional<Boolean>> isSealed =
+        Futures.emptyOn(
+            ErrorCode.UNAVAILABLE,
+            network.getLedger().getHead(timeout).thenApply(head -> head.isSealed(channel.zone())));
+    return Futures.joinAll(List.of(totals, exit, isSealed))
+        .thenRun(() -> findings.addChannel(channel, totals.join(), exit.join(), isSealed.join()));
   }
 
   private CompletableFuture<Answer> verifyChannel(ByChannel query, Answer answer) {
@@ -287,12 +335,21 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
             verifyAll(zone, credits, EvidenceVerifier::verifyCreditRecord), (_, _) -> answer);
   }
 
-  private void addPayments(Address channel, Answer answer, Findings findings) {
+  private void addPayments(ByChannel filter, Answer answer, Findings findings) {
+    Address channel = filter.channel();
     answer.states().forEach(it -> addState(it, findings));
     answer
         .credits()
         .forEach(it -> findings.addPayment(channel, HistoryEntry.fromCredit(it, getAmounts())));
     findings.hasMore |= answer.hasMore();
+    if (answer.hasMore() && filter.reference() == null) {
+      findings.nextPage =
+          (answer.states().isEmpty() ? 0 : answer.states().getFirst().terms().sequence() - 1)
+              + "-"
+              + (answer.credits().isEmpty()
+                  ? 0
+                  : answer.credits().getFirst().getCreditSequence() - 1);
+    }
   }
 
   private static Totals computeTotals(ChannelEvidence heads) {
@@ -330,6 +387,7 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
     final List<StateRecord> withdrawals = new ArrayList<>();
     SupportReport.@Nullable Refusal refusal;
     boolean hasMore;
+    @Nullable String nextPage;
 
     void addPayment(Address channel, HistoryEntry entry) {
       payments.add(SupportReport.Payment.fromEntry(channel, entry));
@@ -340,26 +398,37 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
         SupportReport.Payment withdrawal, Optional<Optional<WithdrawalView>> answer) {
       if (answer.isEmpty()) {
         warnings.add("the ledger did not say whether it has paid " + withdrawal.id());
+        payments.add(withdrawal.withStatus(SupportReport.Status.UNKNOWN));
+        return;
       }
-      boolean isPaid = answer.flatMap(it -> it).filter(WithdrawalView::paid).isPresent();
-      payments.add(isPaid ? withdrawal : withdrawal.withStatus(StateRecord.Status.PENDING));
+      boolean isPaid = answer.get().filter(WithdrawalView::paid).isPresent();
+      payments.add(isPaid ? withdrawal : withdrawal.withStatus(SupportReport.Status.PENDING));
     }
 
-    /** An empty {@code totals} or {@code exitAnswer} means that nobody answered. */
+    /** An empty argument means that nobody answered. */
     void addChannel(
-        Address channel, Optional<Totals> totals, Optional<Optional<ExitView>> exitAnswer) {
+        Address channel,
+        Optional<Totals> totals,
+        Optional<Optional<ExitView>> exitAnswer,
+        Optional<Boolean> isSealed) {
       if (totals.isEmpty()) {
         warnings.add("no current watchtower answered about " + channel);
       }
       if (exitAnswer.isEmpty()) {
         warnings.add("the ledger did not say whether " + channel + " has an exit");
       }
+      if (isSealed.orElse(false)) {
+        warnings.add(
+            "the zone of "
+                + channel
+                + " is sealed, so the ledger may hold payments for it that only its exit shows");
+      }
       ExitView exit = exitAnswer.flatMap(it -> it).orElse(null);
       if (exit != null || totals.filter(it -> !it.equals(Totals.ZERO)).isPresent()) {
         Int128 paid = exit == null ? Int128.ZERO : exit.paidTotal();
         Int128 balance =
             totals
-                .filter(_ -> exitAnswer.isPresent())
+                .filter(_ -> exitAnswer.isPresent() && !isSealed.orElse(true))
                 .map(it -> it.computeBalance().subtract(paid).max(Int128.ZERO))
                 .orElse(null);
         channels.add(new SupportReport.Channel(channel, balance, totals.orElse(null), exit));
@@ -367,11 +436,9 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
     }
 
     SupportReport toReport(SupportLookup.Query query) {
-      if (payments.isEmpty()
-          && query instanceof ByChannel byChannel
-          && byChannel.reference() != null) {
+      if (payments.isEmpty() && warnings.isEmpty() && query instanceof ByChannel) {
         warnings.add(
-            "a payment that is pending, or that the ledger delivered, is found only by its payer's address or its id");
+            "a payment that is pending, or that the ledger delivered, is found only by its payer's address or its id, and a refused one only by its id");
       }
       payments.sort(
           Comparator.comparing((SupportReport.Payment it) -> Instant.parse(it.time())).reversed());
@@ -379,7 +446,7 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
         channels.sort(
             Comparator.comparing(it -> it.address().equals(payments.getFirst().recipient())));
       }
-      return new SupportReport(payments, hasMore, refusal, channels, warnings);
+      return new SupportReport(payments, hasMore, nextPage, refusal, channels, warnings);
     }
   }
 }

@@ -17,14 +17,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param payments newest first
  * @param hasMore whether further payments may match
+ * @param nextPage the cursor of a channel's older payments, if it has any
  * @param warnings what could not be read, so that the rest may be incomplete
  */
 public record SupportReport(
     List<Payment> payments,
     boolean hasMore,
+    @Nullable String nextPage,
     @Nullable Refusal refusal,
     List<Channel> channels,
     List<String> warnings) {
+
+  /**
+   * Those of {@link StateRecord.Status}, and one for a withdrawal about which the ledger was
+   * silent.
+   */
+  public enum Status {
+    FINAL,
+    PENDING,
+    WITHDRAWAL,
+    RECLAIMED,
+    DELIVERED,
+    UNKNOWN
+  }
 
   /** A transfer, or a deposit if it has no {@code sender}. {@code time} is in ISO 8601. */
   public record Payment(
@@ -34,7 +49,7 @@ public record SupportReport(
       Address recipient,
       long amount,
       String reference,
-      StateRecord.Status status,
+      Status status,
       @Nullable Boolean finalityUnknown) {
     static Payment fromEntry(Address channel, HistoryEntry entry) {
       boolean isOutgoing = entry.amount() < 0;
@@ -45,11 +60,11 @@ public record SupportReport(
           isOutgoing ? Objects.requireNonNull(entry.counterparty()) : channel,
           Math.abs(entry.amount()),
           entry.reference(),
-          entry.status(),
+          Status.valueOf(entry.status().name()),
           entry.finalityUnknown());
     }
 
-    Payment withStatus(StateRecord.Status newStatus) {
+    Payment withStatus(Status newStatus) {
       return new Payment(
           id, time, sender, recipient, amount, reference, newStatus, finalityUnknown);
     }
@@ -61,7 +76,8 @@ public record SupportReport(
   /**
    * A channel that has been credited or has an exit.
    *
-   * @param balance after exit payouts; absent if the watchtowers or the ledger did not answer
+   * @param balance after exit payouts; absent in a sealed zone, or if the watchtowers or the ledger
+   *     did not answer
    */
   public record Channel(
       Address address,

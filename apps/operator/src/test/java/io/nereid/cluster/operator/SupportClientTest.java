@@ -20,7 +20,6 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.DiskFile;
 import io.nereid.runtime.net.NodeId;
@@ -29,6 +28,7 @@ import io.nereid.simulator.Simulation;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,7 +79,7 @@ class SupportClientTest {
                         alice.getAddress(),
                         shop.getAddress(),
                         700L,
-                        StateRecord.Status.FINAL));
+                        SupportReport.Status.FINAL));
     assertThat(report.channels())
         .extracting(SupportReport.Channel::balance)
         .containsExactly(Int128.of(9_300), Int128.ZERO);
@@ -120,6 +120,41 @@ class SupportClientTest {
   }
 
   @Test
+  void pagesThroughBothChainsOfAnAddress() {
+    IntStream.range(0, 40).forEach(index -> pay(1, "order-" + index));
+    IntStream.range(0, 17).forEach(_ -> cluster.deposit(alice.getAddress(), 3));
+    SupportClient client = new SupportClient(network, key, TIMEOUT);
+
+    List<Hash> ids = new ArrayList<>();
+    String page = null;
+    do {
+      SupportReport report =
+          cluster.await(
+              client.search(SupportClient.parseQuery(alice.getAddress().toString(), null, page)));
+      report.payments().forEach(payment -> ids.add(payment.id()));
+      page = report.nextPage();
+    } while (page != null);
+
+    assertThat(ids).hasSize(41 + 18).doesNotHaveDuplicates();
+    assertThatThrownBy(() -> SupportClient.parseQuery(paymentId.toString(), null, "1-1"))
+        .hasMessageContaining("page is '1-1'");
+  }
+
+  @Test
+  void claimsNoBalanceForAPayeeWhomTheLedgerOwesADelivery() {
+    NodeId.listReplicas(1).forEach(replica -> simulation.getHost(replica).crash());
+    pay(777, "in flight");
+    cluster.await(shop.exit(Duration.ofSeconds(20)));
+    simulation.runFor(Duration.ofMinutes(3));
+
+    SupportReport report = search(shop.getAddress(), null);
+
+    assertThat(report.channels().getFirst().balance()).isNull();
+    assertThat(report.channels().getFirst().exit().paidTotal()).isEqualTo(Int128.of(700 + 777));
+    assertThat(report.warnings()).anyMatch(warning -> warning.contains("is sealed"));
+  }
+
+  @Test
   void saysThatAnIdIsADeposit() {
     Hash id = search(alice.getAddress(), null).payments().getLast().id();
 
@@ -127,16 +162,16 @@ class SupportClientTest {
   }
 
   @Test
-  void withdrawalIsPendingUntilTheLedgerHasPaidIt() {
+  void withdrawalIsUnknownUntilTheLedgerAnswers() {
     simulation.getHost(NodeId.LEDGER).crash();
     Hash id = cluster.await(alice.withdraw(5_000, "cash", TIMEOUT)).debit().transfer().id();
     assertThat(search(id, null).payments().getFirst().status())
-        .isEqualTo(StateRecord.Status.PENDING);
+        .isEqualTo(SupportReport.Status.UNKNOWN);
 
     simulation.getHost(NodeId.LEDGER).start();
     simulation.runFor(Duration.ofSeconds(30));
     assertThat(search(id, null).payments().getFirst().status())
-        .isEqualTo(StateRecord.Status.WITHDRAWAL);
+        .isEqualTo(SupportReport.Status.WITHDRAWAL);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
@@ -43,6 +44,17 @@ public record SupportLookup(Terms terms, Signature signature) {
       if (reference != null) {
         Transfer.requireValidReference(reference);
       }
+    }
+  }
+
+  /** A channel's latest elements up to the state and the credit with these sequences. */
+  @Variant(3)
+  @JsonTypeName("channel_page")
+  public record ByChannelPage(Address channel, long sequence, long creditSequence)
+      implements Query {
+    public ByChannelPage {
+      Ranges.require("sequence", sequence, 0, StatePage.MAX_SEQUENCE);
+      Ranges.require("credit_sequence", creditSequence, 0, StatePage.MAX_SEQUENCE);
     }
   }
 

@@ -73,6 +73,8 @@ final class SupportRoute implements Router.Handler {
     }
     if (terms.query() instanceof SupportLookup.ByChannel byChannel) {
       search.history().requireServing(byChannel.channel());
+    } else if (terms.query() instanceof SupportLookup.ByChannelPage page) {
+      search.history().requireServing(page.channel());
     }
     queue.add(new Request(lookup, new JsonReply<>(exchange)));
     if (queue.size() == 1) {

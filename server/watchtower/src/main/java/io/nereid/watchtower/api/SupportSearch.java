@@ -26,8 +26,12 @@ record SupportSearch(ArchiveHistory history) {
   void answerQuery(SupportLookup.Query query, Reply<Answer> reply) {
     switch (query) {
       case SupportLookup.ByChannel(Address channel, @Nullable String reference) ->
-          history.readEvidence(
-              channel, reply.continueWith(heads -> readChains(channel, reference, heads, reply)));
+          readChannel(
+              new SupportLookup.ByChannelPage(
+                  channel, StatePage.MAX_SEQUENCE, StatePage.MAX_SEQUENCE),
+              reference,
+              reply);
+      case SupportLookup.ByChannelPage page -> readChannel(page, null, reply);
       case SupportLookup.ByTransfer(Hash id) ->
           // Only an absence needs a current copy, so a hit does not wait for the other zones.
           findTransfer(
@@ -39,14 +43,22 @@ record SupportSearch(ArchiveHistory history) {
     }
   }
 
+  private void readChannel(
+      SupportLookup.ByChannelPage page, @Nullable String reference, Reply<Answer> reply) {
+    history.readEvidence(
+        page.channel(), reply.continueWith(heads -> readChains(page, reference, heads, reply)));
+  }
+
   private void readChains(
-      Address channel, @Nullable String reference, ChannelEvidence heads, Reply<Answer> reply) {
-    PageQuery states =
-        selectPage(
-            channel, reference, heads.state() == null ? 0 : heads.state().terms().sequence());
+      SupportLookup.ByChannelPage page,
+      @Nullable String reference,
+      ChannelEvidence heads,
+      Reply<Answer> reply) {
+    long stateHead = heads.state() == null ? 0 : heads.state().terms().sequence();
+    long creditHead = heads.credit() == null ? 0 : heads.credit().getCreditSequence();
+    PageQuery states = selectPage(page.channel(), reference, Math.min(stateHead, page.sequence()));
     PageQuery credits =
-        selectPage(
-            channel, reference, heads.credit() == null ? 0 : heads.credit().getCreditSequence());
+        selectPage(page.channel(), reference, Math.min(creditHead, page.creditSequence()));
     history.readStates(
         states,
         reply.continueWith(
@@ -63,8 +75,12 @@ record SupportSearch(ArchiveHistory history) {
                           reply.succeed(
                               new Answer(
                                   heads,
-                                  sent.states(),
-                                  received.credits(),
+                                  sent.states().stream()
+                                      .filter(it -> it.terms().sequence() <= page.sequence())
+                                      .toList(),
+                                  received.credits().stream()
+                                      .filter(it -> it.getCreditSequence() <= page.creditSequence())
+                                      .toList(),
                                   hasMore,
                                   null,
                                   List.of()));
@@ -72,8 +88,8 @@ record SupportSearch(ArchiveHistory history) {
   }
 
   private static PageQuery selectPage(
-      Address channel, @Nullable String reference, long headSequence) {
-    long from = reference == null ? Math.max(1, headSequence - PAGE_SIZE + 1) : 1;
+      Address channel, @Nullable String reference, long lastSequence) {
+    long from = reference == null ? Math.max(1, lastSequence - PAGE_SIZE + 1) : 1;
     return new PageQuery(channel, from, PAGE_SIZE, reference);
   }
 
