@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.nereid</groupId>
+      <artifactId>nereid-replication</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.nereid</groupId>
       <artifactId>nereid-simulator</artifactId>
       <scope>test</scope>
     </dependency>

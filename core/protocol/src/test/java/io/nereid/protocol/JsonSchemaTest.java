@@ -42,6 +42,7 @@ import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.ledger.Claim;
+import java.lang.invoke.MethodType;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -134,8 +135,9 @@ class JsonSchemaTest {
   }
 
   private Map<String, Object> describeType(Class<?> type) {
-    if (SCALARS.containsKey(type) || type == Integer.class) {
-      return SCALARS.getOrDefault(type, SCALARS.get(int.class));
+    Class<?> unboxed = MethodType.methodType(type).unwrap().returnType();
+ if (SCALARS.containsKey(unboxed)) {
+      return SCALARS.get(unboxed);
     } else if (PATTERNS.containsKey(type)) {
       return createObject("type", "string", "pattern", PATTERNS.get(type));
     }

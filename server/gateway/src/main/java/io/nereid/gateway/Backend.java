@@ -37,10 +37,12 @@ final class Backend {
 
     static final Timing WATCHTOWERS = new Timing(Duration.ofSeconds(1), Duration.ofSeconds(4));
 
-    static final Timing BRIEF = new Timing(Duration.ofSeconds(1), Duration.ofMillis(500));
+    static final Timing BRIEF = new Timing(Duration.ofMillis(200), Duration.ofMillis(500));
 
     /** For a request that any node answers from memory, and behind which others wait. */
     static final Timing ANY_NODE = new Timing(Duration.ofMillis(100), Duration.ofMillis(500));
+
+    static final Timing LEDGER = new Timing(Duration.ofSeconds(1), Duration.ofSeconds(30));
 
     /** For a request that may wait for a ledger block. */
     static final Timing LONG = new Timing(Duration.ofSeconds(3), Duration.ofSeconds(30));
@@ -49,12 +51,13 @@ final class Backend {
   private final String name;
   private final EventLoop loop;
   private final Calls transport;
-  private final List<NodeId> nodes;
+
   private final int zone;
   private final Timing timing;
   private final ApiError timeoutError;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final RetryBudget retries;
+  private List<NodeId> nodes;
   private int openWeight;
   private int preferredIndex;
   private @Nullable NodeId leader;
@@ -97,6 +100,13 @@ final class Backend {
     return error.equals(timeoutError);
   }
 
+  /** {@code current} is this backend's nodes, and after them any that the topology has gained. */
+  void addNodes(List<NodeId> current) {
+    if (current.size() > nodes.size()) {
+      nodes = current;
+    }
+  }
+
   boolean hasLeader() {
     return leader != null;
   }
@@ -116,6 +126,7 @@ final class Backend {
     long now = loop.nanoTime();
     for (Call call : calls.isEmpty() ? List.<Call>of() : List.copyOf(calls)) {
       if (now - call.progressTime > timing.timeout.toNanos()) {
+        preferredIndex = (nodes.indexOf(call.target) + 1) % nodes.size();
         call.fail(timeoutError);
       } else if (call.split == null
           && leader == null

@@ -45,8 +45,8 @@ final class Backends {
     this.calls = new Calls(env, this::onNotice);
     this.pages = new PageReader(env, topology);
     List<NodeId> pool = topology.listNames(NodeId.Role.WATCHTOWER);
-    ledger = add("the ledger", List.of(NodeId.LEDGER), 0, Backend.Timing.LONG);
-    ledgerHead = add("the ledger", List.of(NodeId.LEDGER), 0, Backend.Timing.BRIEF);
+    ledger = add("the ledger", env.network().listLedgerNodes(), 0, Backend.Timing.LEDGER);
+    ledgerHead = add("the ledger", env.network().listLedgerNodes(), 0, Backend.Timing.BRIEF);
     ledgerFollowers = add("the watchtowers", pool, 0, Backend.Timing.ANY_NODE);
     watchtowers = add("the watchtowers", pool, 0, Backend.Timing.LONG);
     Map<Integer, Zone> zonesByIndex = new TreeMap<>();
@@ -55,6 +55,9 @@ final class Backends {
     loop.scheduleRepeating(
         TICK_PERIOD,
         () -> {
+          List<NodeId> ledgerNodes = env.network().listLedgerNodes();
+          ledger.addNodes(ledgerNodes);
+          ledgerHead.addNodes(ledgerNodes);
           sessions.forEach(GroupSession::onTick);
           all.forEach(Backend::onTick);
         });

@@ -14,12 +14,14 @@ import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -81,13 +83,19 @@ final class BlockStore {
         : null;
   }
 
+  /** Forgets the index, which {@link #restoreIndex} and {@link #replayAfter} then rebuild. */
+  void resetIndex() {
+    index.tailMap(1L, false).clear();
+    lastLocation = Location.FIRST;
+  }
+
   /** Returns the index for a snapshot. It ends with the last appended block. */
   List<Location> copyIndex() {
     index.put(lastLocation.height, lastLocation);
     return List.copyOf(index.values());
   }
 
-  /** Visits the blocks above {@code height}. Call it once, before the first append. */
+  /** Visits the blocks above {@code height}. It completes the index. */
   void replayAfter(long height, Consumer<StoredBlock> visitor) {
     LogCursor cursor = new LogCursor(lastLocation);
     while (cursor.next.position < log.getEndPosition()) {
@@ -171,6 +179,21 @@ final class BlockStore {
           callback.accept(blocks);
         });
     return true;
+  }
+
+  /** Returns a blocking reader of the blocks from {@code fromHeight} to {@code toHeight}. */
+  Iterator<StoredBlock> openReader(long fromHeight, long toHeight, IntConsumer onBytesRead) {
+    LogCursor cursor = new LogCursor(index.floorEntry(fromHeight).getValue());
+    return LongStream.rangeClosed(fromHeight, toHeight)
+        .mapToObj(
+            height -> {
+              cursor.skipTo(height);
+              long position = cursor.next.position;
+              StoredBlock stored = cursor.readBlock();
+              onBytesRead.accept((int) (cursor.next.position - position));
+              return stored;
+            })
+        .iterator();
   }
 
   @Nullable String findDamage() {

@@ -5,8 +5,6 @@ import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.ledger.queue.ExpiringOrders;
-import io.nereid.ledger.table.PageCache;
-import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -16,7 +14,6 @@ import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.LedgerHeader;
-import io.nereid.protocol.ledger.LedgerSummary;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.Environment;
@@ -25,51 +22,53 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.metrics.HealthCheck;
-import java.time.Duration;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Produces the ledger's blocks, and recovers the contract from them. The contract is ahead of the
- * disk while a block syncs, so whatever is read from it leaves through {@link #runWhenDurable}.
- * Owned by the event loop.
+ * One copy's files, and the contract that follows from their blocks. The files get only what is
+ * committed, and a block is signed as it enters them. Owned by the event loop.
  */
 final class Chain {
-  /** Bounds a restart's replay, counted in instructions, events and weighted blocks. */
-  static final int DEFAULT_SNAPSHOT_INTERVAL = 100_000;
+  private static final Logger LOG = LoggerFactory.getLogger(Chain.class);
 
-  /** A larger state has rarer snapshots, so that each unit of replay costs a bounded write. */
-  private static final int RECORDS_PER_REPLAY_WEIGHT = 256;
-
-  /** What one block counts for: its summary costs more to decode than an instruction does. */
-  private static final int BLOCK_WEIGHT = 50;
-
-  private static final int MAX_DEFERRED_RESPONSES = 8_192;
+  /** A block that the contract has executed. */
+  private record Execution(LedgerHeader header, List<LedgerEvent> events) {}
 
   private final EventLoop loop;
   private final Genesis genesis;
   private final Hash networkId;
   private final SigningKey key;
+  private final Instruction.ActivateRules rules;
   private final BlockStore store;
   private final TransferStore transfers;
-  private final ContractSnapshotFile snapshotFile;
+  private final ZoneBlockStore zoneBlocks;
+  private final ContractStore contractStore;
   private final RollbackGuard rollbackGuard;
-  private final Contract contract;
-  private final ClaimQueue queue;
-  private final ExpiringOrders expiringOrders;
-  private final LongConsumer blockTimer;
   private final List<Consumer<LedgerHead>> listeners = new ArrayList<>();
+  private Contract contract;
 
-  private @Nullable LedgerHead head;
-  private long replayWeight;
-  private final int minSnapshotInterval;
-  private long snapshotInterval;
-  private boolean writingSnapshot;
+  /** Of the last appended block. */
+  private @Nullable LedgerHead lastHead;
 
-  private int deferredCount;
+  private @Nullable LedgerHead durableHead;
+
+  /** True while the contract has executed what no appended block holds. */
+  private boolean isContractAhead;
+
+  /** The block that this copy has built as a leader, until any block is appended. */
+  private @Nullable Execution builtBlock;
+
+  private long fetchedBlockCount;
+  private long reloadCount;
 
   Chain(
       Environment environment,
@@ -77,61 +76,29 @@ final class Chain {
       SigningKey key,
       long fallbackWindow,
       int minSnapshotInterval) {
-    this.minSnapshotInterval = minSnapshotInterval;
-    this.snapshotInterval = minSnapshotInterval;
     this.loop = environment.loop();
     this.genesis = genesis;
     this.networkId = genesis.computeNetworkId();
     this.key = key;
+    this.rules = new Instruction.ActivateRules(Contract.RULES_VERSION, fallbackWindow);
+    Disk disk = environment.disk();
     FileIdentity identity = new FileIdentity(networkId, "ledger");
-    this.store = new BlockStore(loop, environment.disk(), identity);
-    this.blockTimer =
-        environment
-            .metrics()
-            .registerTimer("nereid_ledger_block_seconds", "Time to build and sync a block");
+    this.store = new BlockStore(loop, disk, identity);
     environment.metrics().registerHealthCheck(HealthCheck.DATA_DAMAGED, store::findDamage);
-    this.snapshotFile = new ContractSnapshotFile(environment.disk(), genesis);
-    PageCache cache = createPageCache(environment.disk());
-    ContractSnapshotFile.Snapshot snapshot = snapshotFile.read(cache);
-    if (snapshot == null) {
-      cache.discardPages();
-      contract = new Contract(genesis, cache);
-    } else {
-      head = snapshot.head();
-      if (!head.equals(store.restoreIndex(snapshot.index()))) {
-        throw new CorruptDataException(
-            "%s is of block %d, which the log %s lacks: the log is old, empty or foreign"
-                .formatted(snapshotFile, getHeight(), store));
-      }
-      contract = new Contract(genesis, snapshot.contract(), snapshot.tables());
-      scaleSnapshotInterval(snapshot.tables());
-      snapshot.tables().releasePages();
-    }
-    store.replayAfter(getHeight(), this::replayBlock);
+    this.contractStore = new ContractStore(loop, disk, genesis, store, minSnapshotInterval);
+    ContractStore.Recovered recovered = contractStore.loadContract();
+    this.contract = recovered.contract();
+    this.lastHead = recovered.head();
+    this.durableHead = lastHead;
     store.repairFromBackups();
-    if (head != null && !contract.summarize().equals(head.summary())) {
-      throw new CorruptDataException(
-          "the recovered state does not match block " + getHeight() + " in " + store);
-    }
-    this.rollbackGuard =
-        new RollbackGuard(environment.disk(), identity, genesis, store, this::getHeight);
+    this.rollbackGuard = new RollbackGuard(disk, identity, genesis, store, this::getHeight);
     this.transfers =
-        new TransferStore(
-            loop, environment.disk().openDirectory("transfers"), identity.resolve("transfers"));
-    this.queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
-    this.expiringOrders = new ExpiringOrders(contract, genesis);
-  }
-
-  /** The cache takes half of the heap, and leaves the rest to the queue and the collector. */
-  static PageCache createPageCache(Disk disk) {
-    return new PageCache(disk, Runtime.getRuntime().maxMemory() / 2);
-  }
-
-  /**
-   * Starts producing blocks. After a restart it waits a whole interval, whatever the clock says.
-   */
-  void start() {
-    loop.schedule(head == null ? Duration.ZERO : getInterval(), this::produceBlock);
+        new TransferStore(loop, disk.openDirectory("transfers"), identity.resolve("transfers"));
+    this.zoneBlocks =
+        new ZoneBlockStore(
+            loop,
+            disk.openDirectory("zone-blocks"),
+            new FileIdentity(networkId, "ledger/zone-blocks"));
   }
 
   /** Passes each new head to {@code listener}, once its block is durable. */
@@ -141,46 +108,57 @@ final class Chain {
 
   /** Returns the newest durable head. */
   @Nullable LedgerHead getHead() {
-    return head;
+    return durableHead;
   }
 
   long getHeight() {
-    return head == null ? 0 : head.getHeight();
+    return durableHead == null ? 0 : durableHead.getHeight();
+  }
+
+  /** Includes the records that are not durable yet. */
+  Position getPosition() {
+    return new Position(getLastHeight(), transfers.getEntryCount(), zoneBlocks.getBlockCount());
+  }
+
+  long getFetchedBlockCount() {
+    return fetchedBlockCount;
+  }
+
+  long getReloadCount() {
+    return reloadCount;
   }
 
   RollbackGuard getRollbackGuard() {
     return rollbackGuard;
   }
 
-  ClaimQueue getQueue() {
-    return queue;
-  }
-
   TransferStore getTransfers() {
     return transfers;
   }
 
-  ExpiringOrders getExpiringOrders() {
-    return expiringOrders;
+  ZoneBlockStore getZoneBlocks() {
+    return zoneBlocks;
   }
 
+  /** Returns the queue of a new term, whose first block activates this process's rules. */
+  ClaimQueue createQueue() {
+    discardUncommitted();
+    isContractAhead = contract.isEffective(rules);
+    return new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, rules.fallbackWindow());
+  }
+
+  ExpiringOrders createExpiringOrders() {
+    return new ExpiringOrders(contract, genesis);
+  }
+
+  /** The result is valid until this copy next gains or loses the leadership. */
   ContractReader createReader() {
     return new ContractReader(contract);
   }
 
-  /** Returns true if a stalled disk has deferred so many responses that requests must be shed. */
-  boolean isBacklogged() {
-    return deferredCount >= MAX_DEFERRED_RESPONSES;
-  }
-
-  /** Runs {@code response} once the contract's present state is durable. */
-  void runWhenDurable(Runnable response) {
-    deferredCount++;
-    store.runWhenDurable(
-        () -> {
-          deferredCount--;
-          response.run();
-        });
+  /** Runs {@code task} once every appended record is durable. Tasks run in order. */
+  void runWhenDurable(Runnable task) {
+    transfers.runWhenDurable(() -> zoneBlocks.runWhenDurable(() -> store.runWhenDurable(task)));
   }
 
   /**
@@ -197,105 +175,152 @@ final class Chain {
     return store.tryReadBlocks(fromHeight, (int) count, callback);
   }
 
-  /** No block may deliver a transfer whose terms a crash can lose. */
-  private void produceBlock() {
-    transfers.syncAndRun(this::appendBlock);
+  /** Returns a blocking reader of the appended blocks from {@code fromHeight} on. */
+  Iterator<BlockStore.StoredBlock> openBlockReader(long fromHeight, IntConsumer onBytesRead) {
+    return store.openReader(fromHeight, getLastHeight(), onBytesRead);
   }
 
-  private void appendBlock() {
-    long startNanos = loop.nanoTime();
+  /** Executes the next block of {@code queue}. The previous one must have been appended. */
+  Update.UnsignedBlock buildBlock(ClaimQueue queue) {
+    isContractAhead = true;
     ClaimQueue.Selection selection = queue.fillBlock();
     List<LedgerEvent> events = contract.finishBlock(selection.windowsPaused());
-    LedgerBlock block = new LedgerBlock(signHead(selection.instructions(), events), events);
-    BlockStore.StoredBlock stored = new BlockStore.StoredBlock(block, selection);
-    store.append(stored);
-    store.runWhenDurable(
-        () -> {
-          blockTimer.accept(loop.nanoTime() - startNanos);
-          publishBlock(stored);
-        });
+    // The time may fall. A floor would keep one jump of the clock in every later block.
+    builtBlock = new Execution(createHeader(selection, events, loop.currentTimeMillis()), events);
+    return new Update.UnsignedBlock(builtBlock.header, selection);
   }
 
-  private LedgerHead signHead(List<Instruction> instructions, List<LedgerEvent> events) {
-    LedgerHeader prior = head == null ? null : head.signedHeader().header();
-    Hash[] leaves = instructions.stream().map(Instruction::computeHash).toArray(Hash[]::new);
-    LedgerSummary summary = contract.summarize();
-    LedgerHeader header =
-        new LedgerHeader(
-            networkId,
-            contract.getHeight(),
-            prior == null ? Hash.ZERO : prior.computeHash(),
-            // It may fall. A floor would keep one jump of the clock in every later block.
-            loop.currentTimeMillis(),
-            leaves.length,
-            MerkleTree.fromLeaves(leaves).getRoot(),
-            LedgerBlock.hashEvents(events),
-            summary.computeHash());
+  /**
+   * Applies a committed {@code update}.
+   *
+   * @throws CorruptDataException if the files lack the blocks before that of {@code update}
+   */
+  void applyUpdate(Update update) {
+    update.transfers().forEach(transfers::applyAddition);
+    update.zoneBlocks().forEach(zoneBlocks::applyAddition);
+    Update.UnsignedBlock block = update.block();
+    if (block != null && isNextBlock(block.header())) {
+      List<LedgerEvent> events = executeBlock(block.header(), block.selection());
+      requireSameEffects(
+          block.header(),
+          createHeader(block.selection(), events, block.header().time()).equals(block.header()));
+      appendBlock(
+          new BlockStore.StoredBlock(
+              new LedgerBlock(signHead(block.header()), events), block.selection()));
+    }
+  }
+
+  /** Appends those of another copy's {@code records} that the files lack. */
+  void appendRecords(CopyTopics.Records records) {
+    Position from = records.request().from();
+    records.transfers().stream()
+        .skip(transfers.getEntryCount() - from.transferCount())
+        .forEach(transfers::appendEntry);
+    records.zoneBlocks().stream()
+        .skip(zoneBlocks.getBlockCount() - from.zoneBlockCount())
+        .forEach(zoneBlocks::appendBlock);
+    for (BlockStore.StoredBlock stored : records.blocks()) {
+      LedgerHead head = stored.block().head();
+      LedgerHeader header = head.signedHeader().header();
+      if (isNextBlock(header)) {
+        List<LedgerEvent> events = executeBlock(header, stored.selection());
+        requireSameEffects(
+            header,
+            header.priorHash().equals(computePriorHash())
+                && events.equals(stored.block().events()));
+        appendBlock(stored);
+        fetchedBlockCount++;
+      }
+    }
+  }
+
+  private long getLastHeight() {
+    return lastHead == null ? 0 : lastHead.getHeight();
+  }
+
+  private Hash computePriorHash() {
+    return lastHead == null ? Hash.ZERO : lastHead.signedHeader().header().computeHash();
+  }
+
+  /** Returns false for a block that the files hold already. */
+  private boolean isNextBlock(LedgerHeader header) {
+    if (header.height() > getLastHeight() + 1) {
+      throw new CorruptDataException(
+          "%s ends at block %d, so block %d cannot follow"
+              .formatted(store, getLastHeight(), header.height()));
+    }
+    return header.height() > getLastHeight();
+  }
+
+  private List<LedgerEvent> executeBlock(LedgerHeader header, ClaimQueue.Selection selection) {
+    if (builtBlock != null && builtBlock.header.equals(header)) {
+      return builtBlock.events;
+    }
+    discardUncommitted();
+    requireSameEffects(header, selection.instructions().stream().allMatch(contract::tryApply));
+    return contract.finishBlock(selection.windowsPaused());
+  }
+
+  /** Stops the process, since a copy that disagrees with a committed block must sign nothing. */
+  private void requireSameEffects(LedgerHeader header, boolean isSame) {
+    if (!isSame) {
+      throw new IllegalStateException(
+          "the committed block %d does not follow from the blocks in %s; replace this copy's disk"
+              .formatted(header.height(), store));
+    }
+  }
+
+  /** The contract cannot undo a block, so a deposed leader loads it again, as a start does. */
+  private void discardUncommitted() {
+    if (isContractAhead) {
+      LOG.warn("Loads the contract again, since block {} was not committed", getLastHeight() + 1);
+      try {
+        contract = contractStore.loadContract().contract();
+      } catch (CorruptDataException e) {
+        // The replicated log would take this for damage of its own files, and continue.
+        throw new UncheckedIOException(e.getMessage(), new IOException(e));
+      }
+      reloadCount++;
+      isContractAhead = false;
+      builtBlock = null;
+    }
+  }
+
+  private LedgerHeader createHeader(
+      ClaimQueue.Selection selection, List<LedgerEvent> events, long timeMillis) {
+    Hash[] leaves =
+        selection.instructions().stream().map(Instruction::computeHash).toArray(Hash[]::new);
+    return new LedgerHeader(
+        networkId,
+        contract.getHeight(),
+        computePriorHash(),
+        timeMillis,
+        leaves.length,
+        MerkleTree.fromLeaves(leaves).getRoot(),
+        LedgerBlock.hashEvents(events),
+        contract.summarize().computeHash());
+  }
+
+  private LedgerHead signHead(LedgerHeader header) {
     return new LedgerHead(
         new SignedLedgerHeader(header, key.sign(Domain.LEDGER_HEADER, header)),
-        summary,
+        contract.summarize(),
         new DisputeSummary(
                 header.computeHash(), contract.getFallbackWindow(), contract.summarizeDisputes())
             .sign(key));
   }
 
-  private void publishBlock(BlockStore.StoredBlock stored) {
-    LedgerHead newHead = stored.block().head();
-    advanceHead(stored);
-    listeners.forEach(listener -> listener.accept(newHead));
-    if (replayWeight >= snapshotInterval && !writingSnapshot) {
-      writeSnapshot(newHead);
-    }
-    // The interval runs from here, on the monotonic clock, so a pause never brings blocks closer.
-    loop.schedule(getInterval(), this::produceBlock);
-  }
-
-  private void writeSnapshot(LedgerHead newHead) {
-    ContractSnapshotFile.Snapshot snapshot =
-        new ContractSnapshotFile.Snapshot(
-            newHead, store.copyIndex(), contract.takeSnapshot(), contract.takeTables());
-    scaleSnapshotInterval(snapshot.tables());
-    replayWeight = 0;
-    writingSnapshot = true;
-    loop.runBlocking(
-        () -> snapshotFile.write(snapshot),
+  private void appendBlock(BlockStore.StoredBlock stored) {
+    LedgerHead head = stored.block().head();
+    isContractAhead = false;
+    builtBlock = null;
+    lastHead = head;
+    store.append(stored);
+    runWhenDurable(
         () -> {
-          snapshot.tables().releasePages();
-          writingSnapshot = false;
+          durableHead = head;
+          listeners.forEach(listener -> listener.accept(head));
         });
-  }
-
-  private void scaleSnapshotInterval(TableSet.Snapshot tables) {
-    snapshotInterval =
-        Math.max(minSnapshotInterval, tables.countRecords() / RECORDS_PER_REPLAY_WEIGHT);
-  }
-
-  private void replayBlock(BlockStore.StoredBlock stored) {
-    Hash storedNetworkId = stored.block().head().signedHeader().header().networkId();
-    if (!storedNetworkId.equals(networkId)) {
-      throw new CorruptDataException(
-          "%s belongs to network %s, expected %s".formatted(store, storedNetworkId, networkId));
-    }
-    boolean applied = stored.selection().instructions().stream().allMatch(contract::tryApply);
-    List<LedgerEvent> events = contract.finishBlock(stored.selection().windowsPaused());
-    if (!applied || !events.equals(stored.block().events())) {
-      throw new CorruptDataException(
-          "the replay of block "
-              + contract.getHeight()
-              + " in "
-              + store
-              + " has other effects than the block");
-    }
-    advanceHead(stored);
-  }
-
-  private void advanceHead(BlockStore.StoredBlock stored) {
-    head = stored.block().head();
-    replayWeight +=
-        BLOCK_WEIGHT + stored.selection().instructions().size() + stored.block().events().size();
-  }
-
-  private Duration getInterval() {
-    return Duration.ofMillis(genesis.blockIntervalMillis());
+    contractStore.takeSnapshotIfDue(contract, stored);
   }
 }

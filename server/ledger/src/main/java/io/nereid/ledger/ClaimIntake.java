@@ -3,9 +3,7 @@ package io.nereid.ledger;
 import io.nereid.ledger.contract.ClaimVerifier;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
-import io.nereid.ledger.queue.ClaimQueue;
 import io.nereid.protocol.api.ClaimResult;
-import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.VerificationException;
@@ -40,10 +38,13 @@ final class ClaimIntake {
   /** A request is verified and offered in slices of this weight, between which other work runs. */
   private static final int MAX_SLICE_WEIGHT = 64;
 
+  private static final ClaimResult DEPOSED =
+      new ClaimResult(ClaimResult.Status.QUEUE_FULL, "this copy of the ledger no longer leads");
+
   private final EventLoop loop;
   private final Genesis genesis;
   private final int topologyZoneCount;
-  private final Chain chain;
+
   private final Map<ClaimResult.Status, Long> resultCounts =
       new EnumMap<>(ClaimResult.Status.class);
   private ClaimVerifier verifier;
@@ -56,7 +57,7 @@ final class ClaimIntake {
     this.loop = environment.loop();
     this.genesis = genesis;
     this.topologyZoneCount = topology.getZoneCount();
-    this.chain = chain;
+
     LedgerHead head = chain.getHead();
     this.verifier =
         new ClaimVerifier(
@@ -85,28 +86,33 @@ final class ClaimIntake {
   }
 
   /** Returns whether the caller may {@link #submit} now, and counts a refusal. */
-  boolean tryAdmit() {
-    if (claimsInFlight >= MAX_CLAIMS_IN_FLIGHT || chain.isBacklogged()) {
+  boolean tryAdmit(Leader leader) {
+    if (claimsInFlight >= MAX_CLAIMS_IN_FLIGHT || leader.isBacklogged()) {
       shedCount++;
       return false;
     }
     return true;
   }
 
-  /** Passes the results to {@code callback}, once the state that they reflect is durable. */
-  void submit(List<Claim> claims, boolean fromWatchtower, Consumer<List<ClaimResult>> callback) {
+  /** The results for {@code callback} hold only after {@link Leader#runWhenCommitted}. */
+  void submit(
+      Leader leader,
+      List<Claim> claims,
+      boolean fromWatchtower,
+      Consumer<List<ClaimResult>> callback) {
     claimsInFlight += claims.stream().mapToInt(ClaimIntake::getWeight).sum();
-    submitSlice(claims, fromWatchtower, new ArrayList<>(), callback);
+    submitSlice(leader, claims, fromWatchtower, new ArrayList<>(), callback);
   }
 
   /** Verifies and offers the next of the claims that lack a result. */
   private void submitSlice(
+      Leader leader,
       List<Claim> claims,
       boolean fromWatchtower,
       List<ClaimResult> results,
       Consumer<List<ClaimResult>> callback) {
     if (results.size() == claims.size()) {
-      chain.runWhenDurable(() -> callback.accept(results));
+      callback.accept(results);
       return;
     }
     int end = results.size();
@@ -117,21 +123,20 @@ final class ClaimIntake {
     ClaimVerifier currentVerifier = verifier;
     loop.compute(
         () -> slice.stream().map(claim -> verify(currentVerifier, claim, fromWatchtower)).toList(),
-        offers ->
-            chain
-                .getTransfers()
-                .runWriter(
-                    () -> {
-                      applyOffers(slice, offers, results);
-                      submitSlice(claims, fromWatchtower, results, callback);
-                    }));
+        offers -> {
+          applyOffers(leader, slice, offers, results);
+          submitSlice(leader, claims, fromWatchtower, results, callback);
+        });
   }
 
   private void applyOffers(
-      List<Claim> slice, List<Function<Chain, ClaimResult>> offers, List<ClaimResult> results) {
+      Leader leader,
+      List<Claim> slice,
+      List<Function<Leader, ClaimResult>> offers,
+      List<ClaimResult> results) {
     claimsInFlight -= slice.stream().mapToInt(ClaimIntake::getWeight).sum();
-    for (Function<Chain, ClaimResult> offer : offers) {
-      results.add(offer.apply(chain));
+    for (Function<Leader, ClaimResult> offer : offers) {
+      results.add(leader.isDeposed() ? DEPOSED : offer.apply(leader));
       resultCounts.merge(results.getLast().status(), 1L, Long::sum);
     }
   }
@@ -140,28 +145,23 @@ final class ClaimIntake {
    * Returns {@code result}, having kept the terms of the debits that a delivery may follow, and the
    * other receipts and debits of payees whose zone may be lost.
    */
-  private ClaimResult storeTransfers(Claim verified, ClaimResult result) {
+  private static ClaimResult storeTransfers(Leader leader, Claim verified, ClaimResult result) {
+    ContractReader reader = leader.getReader();
     // The payee must learn of a debit without a receipt, also if it cannot raise the exit.
     if (verified instanceof Claim.Payments payments) {
-      ContractReader reader = chain.createReader();
       payments.debits().stream()
           .filter(debit -> !debit.terms().isWithdrawal() && !reader.isUnsettled(debit))
           .filter(debit -> reader.isSilentOrSealed(debit.terms().recipient().zone()))
-          .forEach(chain.getTransfers()::addSettledTransfer);
+          .forEach(debit -> leader.addTransfer(TransferStore.Addition.ofDebit(debit, true)));
     }
     if (result.status() == ClaimResult.Status.QUEUED) {
-      ContractReader reader = chain.createReader();
       listReceipts(verified)
           .filter(receipt -> reader.isSilentOrSealed(receipt.terms().recipient().zone()))
           .filter(receipt -> !reader.isUnsettled(receipt.debit()))
-          .forEach(chain.getTransfers()::addReceipt);
+          .forEach(receipt -> leader.addTransfer(TransferStore.Addition.ofReceipt(receipt)));
       listDebits(verified)
           .filter(reader::isUnsettled)
-          .forEach(
-              debit ->
-                  chain
-                      .getTransfers()
-                      .addTransfer(debit.transfer().id(), IncomingTransfer.of(debit)));
+          .forEach(debit -> leader.addTransfer(TransferStore.Addition.ofDebit(debit, false)));
     }
     return result;
   }
@@ -205,7 +205,7 @@ final class ClaimIntake {
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */
-  private Function<Chain, ClaimResult> verify(
+  private Function<Leader, ClaimResult> verify(
       ClaimVerifier verifier, Claim claim, boolean fromWatchtower) {
     try {
       Instruction instruction = verifier.verify(claim);
@@ -217,18 +217,19 @@ final class ClaimIntake {
       if (claim instanceof Claim.Expiring expiring) {
         return admitOrder(
             expiring,
-            queue -> storeTransfers(claim, queue.offer(instruction)),
-            queue -> queue.lookUp(instruction));
+            leader -> storeTransfers(leader, claim, leader.getQueue().offer(instruction)),
+            leader -> leader.getQueue().lookUp(instruction));
       }
-      return chain -> storeTransfers(claim, chain.getQueue().offer(instruction, fromWatchtower));
+      return leader ->
+          storeTransfers(leader, claim, leader.getQueue().offer(instruction, fromWatchtower));
     } catch (VerificationException | MalformedException e) {
       ClaimResult rejection = ClaimResult.ofRejection(e);
       if (claim instanceof Claim.Expiring expiring && verifier.hasValidSignature(expiring)) {
         // With other evidence, or after a registration, the same signature would be accepted.
-        Function<ClaimQueue, ClaimResult> reject =
-            queue ->
+        Function<Leader, ClaimResult> reject =
+            leader ->
                 expiring.claim() instanceof Claim.Exit exit
-                        && queue.findQueuedExit(exit.order().channel()) != null
+                        && leader.getQueue().findQueuedExit(exit.order().channel()) != null
                     ? ClaimResult.QUEUED
                     : rejection;
         return admitOrder(expiring, reject, reject);
@@ -237,23 +238,22 @@ final class ClaimIntake {
     }
   }
 
-  private static Function<Chain, ClaimResult> admitOrder(
+  private static Function<Leader, ClaimResult> admitOrder(
       Claim.Expiring claim,
-      Function<ClaimQueue, ClaimResult> offer,
-      Function<ClaimQueue, ClaimResult> lookup) {
+      Function<Leader, ClaimResult> offer,
+      Function<Leader, ClaimResult> lookup) {
     DatedOrder order = new DatedOrder(claim.claim().computeOrderId(), claim.signedAt());
-    return chain -> {
-      ClaimQueue queue = chain.getQueue();
+    return leader -> {
       ClaimResult repeat =
           claim.claim() instanceof Claim.Deposit deposit
-              ? queue.findDepositInOtherZone(deposit.order())
+              ? leader.getQueue().findDepositInOtherZone(deposit.order())
               : null;
-      return chain
+      return leader
           .getExpiringOrders()
           .admit(
               order,
-              () -> repeat != null ? repeat : offer.apply(queue),
-              () -> repeat != null ? repeat : lookup.apply(queue));
+              () -> repeat != null ? repeat : offer.apply(leader),
+              () -> repeat != null ? repeat : lookup.apply(leader));
     };
   }
 

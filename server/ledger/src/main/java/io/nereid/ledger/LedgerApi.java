@@ -1,6 +1,5 @@
 package io.nereid.ledger;
 
-import io.nereid.ledger.contract.ContractReader;
 import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.LedgerOperations;
 import io.nereid.peer.api.Operation;
@@ -17,6 +16,7 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -29,8 +29,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,69 +39,147 @@ final class LedgerApi {
   private static final int MAX_OPEN_PAGES = 8;
   private static final int OVERLOAD_RETRY_MILLIS = 100;
 
+  static final ApiError OVERLOADED =
+      ApiError.ofRetryable(
+          ErrorCode.OVERLOADED,
+          "the ledger has too many requests in progress",
+          OVERLOAD_RETRY_MILLIS);
+
+  static final ApiError NO_LEADER =
+      ApiError.ofRetryable(
+          ErrorCode.UNAVAILABLE,
+          "this copy of the ledger reaches no leader",
+          OVERLOAD_RETRY_MILLIS);
+
+  private interface LeaderHandler<A, R> {
+    void handle(Leader leader, A arguments, Reply<R> reply);
+  }
+
   private final EventLoop loop;
   private final Router router;
   private final Service service;
   private final Genesis genesis;
   private final Chain chain;
-  private final ContractReader reader;
+  private final LedgerCopy copy;
+  private final CallForwarder forwarder;
   private final ClaimIntake intake;
   private int openPageCount;
 
-  LedgerApi(Environment environment, Genesis genesis, Topology topology, Chain chain) {
+  LedgerApi(
+      Environment environment, Genesis genesis, Topology topology, Chain chain, LedgerCopy copy) {
     this.loop = environment.loop();
     this.router = environment.router();
     this.service = GatewayEndpoint.startService(environment);
     this.genesis = genesis;
     this.chain = chain;
-    this.reader = chain.createReader();
+    this.copy = copy;
+    this.forwarder = new CallForwarder(environment, copy, service);
     this.intake = new ClaimIntake(environment, genesis, topology, chain, "http");
   }
 
   void start() {
-    service.add(LedgerOperations.SUBMIT_CLAIM, this::submitClaim);
-    service.add(LedgerOperations.SUBMIT_CLAIMS, this::submitBatch);
+    forwarder.start();
+    addCall(LedgerOperations.SUBMIT_CLAIM, this::submitClaim);
+    addCall(LedgerOperations.SUBMIT_CLAIMS, this::submitBatch);
     service.setAdmission(LedgerOperations.SUBMIT_CLAIM, this::admitClaims);
     service.setAdmission(LedgerOperations.SUBMIT_CLAIMS, this::admitClaims);
-    service.addEncoded(LedgerOperations.READ_BLOCKS, this::readBlocks);
-    service.add(
+    addEncodedCall(
+        LedgerOperations.READ_BLOCKS,
+        (leader, range, reply) -> runAsLeader(leader, reply, () -> readBlocks(range, reply)));
+    var transfers = new IncomingTransfersRoute(loop, chain.getTransfers(), this::requireHead);
+    addCall(
         LedgerOperations.READ_INCOMING_TRANSFERS,
-        new IncomingTransfersRoute(loop, chain.getTransfers(), this::requireHead));
-    addRead(LedgerOperations.READ_GENESIS, _ -> genesis);
-    addRead(LedgerOperations.READ_HEAD, _ -> requireHead());
-    addRead(LedgerOperations.READ_STATUS, _ -> getStatus());
-    addRead(LedgerOperations.READ_ACCOUNT, reader::getAccount);
+        (leader, query, reply) -> runAsLeader(leader, reply, () -> transfers.handle(query, reply)));
+    service.add(LedgerOperations.READ_GENESIS, (_, reply) -> reply.succeed(genesis));
+    service.add(LedgerOperations.READ_STATUS, (_, reply) -> sendStatus(reply));
+    addRead(LedgerOperations.READ_HEAD, (_, _) -> requireHead());
+    addRead(LedgerOperations.READ_ACCOUNT, (leader, key) -> leader.getReader().getAccount(key));
     addRead(
         LedgerOperations.READ_DEPOSIT,
-        read -> requireFound(findDeposit(read), "deposit " + read.id()));
+        (leader, read) -> requireFound(findDeposit(leader, read), "deposit " + read.id()));
     addRead(
         LedgerOperations.READ_WITHDRAWAL,
-        read ->
+        (leader, read) ->
             requireFound(
-                reader.findWithdrawal(requireZone(read.zone()), read.linkSequence()),
+                leader
+                    .getReader()
+                    .findWithdrawal(requireZone(leader, read.zone()), read.linkSequence()),
                 "withdrawal " + read.linkSequence() + " of zone " + read.zone()));
     addRead(
         LedgerOperations.READ_EXIT,
-        channel -> requireFound(findExit(channel), "an exit of channel " + channel));
-    addRead(LedgerOperations.READ_CURSORS, zone -> reader.getCursors(requireZone(zone)));
+        (leader, channel) ->
+            requireFound(findExit(leader, channel), "an exit of channel " + channel));
+    addRead(
+        LedgerOperations.READ_CURSORS,
+        (leader, zone) -> leader.getReader().getCursors(requireZone(leader, zone)));
     addRead(
         LedgerOperations.READ_EXITS,
-        read ->
-            reader.listExits(requireZone(read.zone()), read.range().from(), read.range().limit()));
+        (leader, read) ->
+            leader
+                .getReader()
+                .listExits(
+                    requireZone(leader, read.zone()), read.range().from(), read.range().limit()));
     router.addRoute(
         "GET",
         "/v1/ready",
-        (exchange, _) -> readDurably(this::getStatus, new JsonReply<>(exchange)));
+        (exchange, _) -> {
+          if (!copy.isCaughtUp()) {
+            throw new ApiException(NO_LEADER);
+          }
+          sendStatus(new JsonReply<>(exchange));
+        });
   }
 
-  private <A, R> void addRead(Operation<A, R> operation, Function<A, R> read) {
-    service.add(operation, (arguments, reply) -> readDurably(() -> read.apply(arguments), reply));
+  /** Serves {@code operation} with {@code handler} on the leader, and forwards it on a follower. */
+  private <A> void addEncodedCall(Operation<A, ?> operation, LeaderHandler<A, Bytes> handler) {
+    service.addEncoded(
+        operation,
+        (arguments, reply) -> {
+          Leader leader = copy.getLeader();
+          if (leader == null) {
+            forwarder.forwardCall(operation, arguments, reply);
+          } else {
+            requireCapacity(!leader.isBacklogged());
+            handler.handle(leader, arguments, reply);
+          }
+        });
   }
 
-  private <R> void readDurably(Supplier<R> read, Reply<R> reply) {
-    requireCapacity(!chain.isBacklogged());
-    R result = read.get();
-    chain.runWhenDurable(() -> reply.succeed(result));
+  private <A, R> void addCall(Operation<A, R> operation, LeaderHandler<A, R> handler) {
+    addEncodedCall(
+        operation,
+        (leader, arguments, reply) ->
+            handler.handle(
+                leader,
+                arguments,
+                reply.continueWith(result -> reply.succeed(operation.encodeResult(result)))));
+  }
+
+  /** A refusal such as {@code not_found} rests on the contract too, so it waits like a result. */
+  private <A, R> void addRead(Operation<A, R> operation, BiFunction<Leader, A, R> read) {
+    addCall(
+        operation,
+        (leader, arguments, reply) -> {
+          try {
+            R result = read.apply(leader, arguments);
+            runAsLeader(leader, reply, () -> reply.succeed(result));
+          } catch (ApiException | MalformedException e) {
+            runAsLeader(leader, reply, () -> reply.fail(Router.toApiError(e, "a read")));
+          }
+        });
+  }
+
+  /** Runs {@code task} after {@link Leader#runWhenCommitted}, or fails {@code reply}. */
+  private static void runAsLeader(Leader leader, Reply<?> reply, Runnable task) {
+    leader.runWhenCommitted(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            reply.fail(Router.toApiError(e, "a ledger call"));
+          }
+        },
+        () -> reply.fail(NO_LEADER));
   }
 
   private static <T> T requireFound(@Nullable T record, String description) {
@@ -112,8 +189,12 @@ final class LedgerApi {
     return record;
   }
 
-  private void submitClaim(Claim claim, Reply<ClaimResult> reply) {
-    intake.submit(List.of(claim), false, results -> sendResult(claim, results.getFirst(), reply));
+  private void submitClaim(Leader leader, Claim claim, Reply<ClaimResult> reply) {
+    intake.submit(
+        leader,
+        List.of(claim),
+        false,
+        results -> runAsLeader(leader, reply, () -> sendResult(claim, results.getFirst(), reply)));
   }
 
   private void sendResult(Claim claim, ClaimResult result, Reply<ClaimResult> reply) {
@@ -131,9 +212,13 @@ final class LedgerApi {
     }
   }
 
-  private void submitBatch(List<Claim> claims, Reply<List<ClaimResult>> reply) {
+  private void submitBatch(Leader leader, List<Claim> claims, Reply<List<ClaimResult>> reply) {
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
-    intake.submit(claims, false, results -> sendResults(claims, results, reply));
+    intake.submit(
+        leader,
+        claims,
+        false,
+        results -> runAsLeader(leader, reply, () -> sendResults(claims, results, reply)));
   }
 
   private void sendResults(
@@ -150,7 +235,8 @@ final class LedgerApi {
   }
 
   private boolean admitClaims(Reply<?> reply) {
-    requireCapacity(intake.tryAdmit());
+    Leader leader = copy.getLeader();
+    requireCapacity(leader == null || intake.tryAdmit(leader));
     return true;
   }
 
@@ -186,31 +272,43 @@ final class LedgerApi {
         });
   }
 
-  private @Nullable ExitView findExit(Address channel) {
-    ExitView exit = reader.findExit(channel);
-    return exit != null ? exit : chain.getQueue().findQueuedExit(channel);
+  private static @Nullable ExitView findExit(Leader leader, Address channel) {
+    ExitView exit = leader.getReader().findExit(channel);
+    return exit != null ? exit : leader.getQueue().findQueuedExit(channel);
   }
 
   /**
    * Only a client that names the account gets a queued deposit, which others would take as made.
    */
-  private @Nullable DepositView findDeposit(LedgerOperations.DepositRead read) {
+  private static @Nullable DepositView findDeposit(
+      Leader leader, LedgerOperations.DepositRead read) {
     Hash id = read.id();
     PublicKey account = read.queuedBy();
-    DepositView included = reader.findDeposit(id);
-    return included == null && account != null && chain.getQueue().hasDeposit(account, id)
+    DepositView included = leader.getReader().findDeposit(id);
+    return included == null && account != null && leader.getQueue().hasDeposit(account, id)
         ? new DepositView(id, 0)
         : included;
   }
 
-  private LedgerStatus getStatus() {
+  /** Each copy describes itself, and only the leader has lanes. */
+  private void sendStatus(Reply<LedgerStatus> reply) {
     LedgerHead head = requireHead();
-    return new LedgerStatus(
-        head.getHeight(),
-        head.signedHeader().header().time(),
-        reader.getPausedBlockCount(),
-        head.summary().pool(),
-        chain.getQueue().describeLanes());
+    Leader leader = copy.getLeader();
+    LedgerStatus status =
+        new LedgerStatus(
+            head.getHeight(),
+            head.signedHeader().header().time(),
+            chain.createReader().getPausedBlockCount(),
+            head.summary().pool(),
+            leader == null ? List.of() : leader.getQueue().describeLanes(),
+            copy.hasPeers() ? leader != null : null,
+            copy.hasPeers() ? copy.isCaughtUp() : null);
+    if (leader == null) {
+      reply.succeed(status);
+    } else {
+      requireCapacity(!leader.isBacklogged());
+      runAsLeader(leader, reply, () -> reply.succeed(status));
+    }
   }
 
   private LedgerHead requireHead() {
@@ -225,15 +323,11 @@ final class LedgerApi {
 
   private static void requireCapacity(boolean available) {
     if (!available) {
-      throw new ApiException(
-          ApiError.ofRetryable(
-              ErrorCode.OVERLOADED,
-              "the ledger has too many requests in progress",
-              OVERLOAD_RETRY_MILLIS));
+      throw new ApiException(OVERLOADED);
     }
   }
 
-  private int requireZone(int zone) {
-    return (int) Ranges.require("zone", zone, 0, reader.getZoneCount() - 1);
+  private static int requireZone(Leader leader, int zone) {
+    return (int) Ranges.require("zone", zone, 0, leader.getReader().getZoneCount() - 1);
   }
 }

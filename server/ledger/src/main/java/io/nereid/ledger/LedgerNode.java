@@ -1,25 +1,37 @@
 package io.nereid.ledger;
 
 import io.nereid.ledger.queue.ClaimQueue;
+import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.Metrics;
+import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The ledger process: a durable chain of signed blocks, served to nodes and over HTTP. */
+/**
+ * The ledger, or one of its three copies: a durable chain of signed blocks, served to nodes and
+ * over HTTP.
+ */
 public final class LedgerNode {
-  private final Chain chain;
+  /** The replicated log's snapshots have a few bytes, so it takes them more often. */
+  private static final int LOG_SNAPSHOTS_PER_INTERVAL = 10;
 
-  private LedgerNode(Chain chain) {
+  private final Chain chain;
+  private final LedgerCopy copy;
+  private @Nullable Integer maxChannels;
+
+  private LedgerNode(Chain chain, LedgerCopy copy) {
     this.chain = chain;
+    this.copy = copy;
   }
 
   /**
@@ -43,7 +55,12 @@ public final class LedgerNode {
       SigningKey ledgerKey,
       long fallbackWindow) {
     return start(
-        environment, genesis, topology, ledgerKey, fallbackWindow, Chain.DEFAULT_SNAPSHOT_INTERVAL);
+        environment,
+        genesis,
+        topology,
+        ledgerKey,
+        fallbackWindow,
+        ContractStore.DEFAULT_SNAPSHOT_INTERVAL);
   }
 
   /** Also sets the instructions and events between two snapshots, where a block counts as 50. */
@@ -64,17 +81,49 @@ public final class LedgerNode {
     if (head != null) {
       topology.requireZones(head);
     }
-    new PeerService(environment, genesis, topology, ledgerKey, chain).start();
-    new LedgerApi(environment, genesis, topology, chain).start();
-    LedgerNode node = new LedgerNode(chain);
+    SnapshotPolicy policy =
+        new SnapshotPolicy(
+            Math.ceilDiv(snapshotInterval, LOG_SNAPSHOTS_PER_INTERVAL),
+            SnapshotPolicy.DEFAULT.minLogBytes());
+    LedgerCopy copy =
+        new LedgerCopy(environment, genesis, topology.hasLedgerCopies(), chain, policy);
+    new PeerService(environment, genesis, topology, ledgerKey, chain, copy).start();
+    new LedgerApi(environment, genesis, topology, chain, copy).start();
+    LedgerNode node = new LedgerNode(chain, copy);
+    copy.addLeadershipListener(
+        () -> {
+          node.configureLeader();
+          Leader leader = copy.getLeader();
+          if (leader != null) {
+            node.registerLaneMetrics(environment.metrics(), leader.getQueue());
+          }
+        });
     node.registerMetrics(environment.metrics(), genesis, topology.getZoneCount());
-    chain.start();
+    copy.start();
     return node;
   }
 
   /** Sets the channel count of a zone from which deposits open more only from a reserve. */
   public void setMaxChannels(int maxChannels) {
-    chain.getQueue().setMaxChannels(maxChannels);
+    this.maxChannels = maxChannels;
+    configureLeader();
+  }
+
+  /** Passes each head that this copy has stored to {@code listener}, in any role. */
+  public void addHeadListener(Consumer<LedgerHead> listener) {
+    chain.addListener(listener);
+  }
+
+  /** Hands over any leadership, and then runs {@code onDone}. */
+  public void prepareShutdown(Runnable onDone) {
+    copy.prepareShutdown(onDone);
+  }
+
+  private void configureLeader() {
+    Leader leader = copy.getLeader();
+    if (leader != null && maxChannels != null) {
+      leader.getQueue().setMaxChannels(maxChannels);
+    }
   }
 
   /** Returns the newest durable head, or null before the first block. */
@@ -93,24 +142,23 @@ public final class LedgerNode {
     metrics.registerCounter(
         "nereid_ledger_paused_blocks_total",
         "Blocks in which no challenge window advanced",
-        chain.createReader()::getPausedBlockCount);
-    ClaimQueue queue = chain.getQueue();
-    for (int i = 0; i < queue.describeLanes().size(); i++) {
-      int index = i;
-      String lane = queue.describeLanes().get(index).name();
-      metrics.registerGauge(
-          "nereid_ledger_queue_depth",
-          "Claims that wait for a block",
-          () -> queue.describeLanes().get(index).queueDepth(),
-          "lane",
-          lane);
-      metrics.registerCounter(
-          "nereid_ledger_included_claims_total",
-          "Claims included in blocks",
-          () -> queue.describeLanes().get(index).includedCount(),
-          "lane",
-          lane);
-    }
+        () -> chain.createReader().getPausedBlockCount());
+    metrics.registerGauge(
+        "nereid_ledger_caught_up",
+        "1 if this process has the blocks of its peers, and knows a leader",
+        () -> copy.isCaughtUp() ? 1 : 0);
+    metrics.registerCounter(
+        "nereid_ledger_fetched_blocks_total",
+        "Blocks copied from a peer's files",
+        chain::getFetchedBlockCount);
+    metrics.registerCounter(
+        "nereid_ledger_reloads_total",
+        "Loads of the contract after a block that was not committed",
+        chain::getReloadCount);
+    metrics.registerGauge(
+        "nereid_ledger_leader",
+        "1 if this process makes the blocks",
+        () -> copy.getLeader() == null ? 0 : 1);
     registerZoneGauges(
         metrics,
         zoneCount,
@@ -149,6 +197,35 @@ public final class LedgerNode {
         "1 if the zone's newest key is retired",
         zone -> zone.isKeyRetired() ? 1 : 0);
     registerDisputeGauges(metrics, zoneCount);
+  }
+
+  private void registerLaneMetrics(Metrics metrics, ClaimQueue queue) {
+    for (LedgerStatus.Lane described : queue.describeLanes()) {
+      String lane = described.name();
+      metrics.registerGauge(
+          "nereid_ledger_queue_depth",
+          "Claims that wait for a block",
+          () -> measureLane(lane, LedgerStatus.Lane::queueDepth),
+          "lane",
+          lane);
+      metrics.registerCounter(
+          "nereid_ledger_included_claims_total",
+          "Claims included in blocks",
+          () -> measureLane(lane, LedgerStatus.Lane::includedCount),
+          "lane",
+          lane);
+    }
+  }
+
+  /** Returns 0 at a copy that does not lead. */
+  private long measureLane(String name, ToLongFunction<LedgerStatus.Lane> measure) {
+    Leader leader = copy.getLeader();
+    return leader == null
+        ? 0
+        : leader.getQueue().describeLanes().stream()
+            .filter(lane -> lane.name().equals(name))
+            .mapToLong(measure)
+            .sum();
   }
 
   private void registerDisputeGauges(Metrics metrics, int zoneCount) {

@@ -18,7 +18,6 @@ import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.util.Collections;
@@ -30,7 +29,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the {@link LedgerClient}s of zones and watchtowers. They retry what it drops. */
+/**
+ * Serves the {@link LedgerClient}s of zones and watchtowers. They retry what it drops, which is
+ * every request while this copy does not lead.
+ */
 final class PeerService {
   private static final long SUBSCRIPTION_NANOS = 6 * LedgerTopics.RENEWAL_PERIOD.toNanos();
 
@@ -38,12 +40,12 @@ final class PeerService {
   private final Network network;
   private final SigningKey key;
   private final Chain chain;
-  private final ContractReader reader;
+  private final LedgerCopy copy;
+  private final LeaderAnnouncer announcer;
   private final ClaimIntake intake;
   private final HoldRequests holdRequests = new HoldRequests();
 
   private final Topology topology;
-  private final ZoneBlockStore zoneBlocks;
 
   /** The monotonic time of each subscriber's last renewal. */
   private final Map<NodeId, Long> subscribers = new LinkedHashMap<>();
@@ -52,24 +54,28 @@ final class PeerService {
   private final Set<NodeId> confirmedNodes = new HashSet<>();
 
   PeerService(
-      Environment environment, Genesis genesis, Topology topology, SigningKey key, Chain chain) {
+      Environment environment,
+      Genesis genesis,
+      Topology topology,
+      SigningKey key,
+      Chain chain,
+      LedgerCopy copy) {
     this.loop = environment.loop();
     this.network = environment.network();
     this.key = key;
     this.chain = chain;
-    this.reader = chain.createReader();
+
     this.intake = new ClaimIntake(environment, genesis, topology, chain, "node");
     this.topology = topology;
-    this.zoneBlocks =
-        new ZoneBlockStore(
-            loop,
-            environment.disk().openDirectory("zone-blocks"),
-            new FileIdentity(genesis.computeNetworkId(), "ledger/zone-blocks"));
+    this.copy = copy;
+    this.announcer = new LeaderAnnouncer(environment, copy);
   }
 
   void start() {
     chain.addListener(this::pushHead);
-    network.subscribe(LedgerTopics.REQUESTS, this::handleRequest);
+    copy.addLeadershipListener(subscribers::clear);
+    announcer.start();
+    network.subscribe(LedgerTopics.REQUESTS, this::receiveRequest);
   }
 
   private void pushHead(LedgerHead head) {
@@ -81,75 +87,98 @@ final class PeerService {
     }
   }
 
-  private void handleRequest(NodeId sender, LedgerTopics.Request request) {
-    if (chain.isBacklogged()) {
-      return;
+  private void receiveRequest(NodeId sender, LedgerTopics.Request request) {
+    if (request instanceof LedgerTopics.Subscribe) {
+      announcer.onSubscription(sender);
     }
+    Leader leader = copy.getLeader();
+    if (leader != null && !leader.isBacklogged()) {
+      handleRequest(leader, sender, request);
+    }
+  }
+
+  private void handleRequest(Leader leader, NodeId sender, LedgerTopics.Request request) {
+    ContractReader reader = leader.getReader();
     switch (request) {
-      case LedgerTopics.Subscribe subscribe -> subscribe(sender, subscribe.known());
+      case LedgerTopics.Subscribe subscribe -> subscribe(leader, sender, subscribe.known());
       case LedgerTopics.CheckHeader check ->
           chain
               .getRollbackGuard()
               .checkHeader(
-                  check.header(), () -> send(sender, new LedgerTopics.HeaderConfirmed(check)));
+                  leader,
+                  check.header(),
+                  () -> send(sender, new LedgerTopics.HeaderConfirmed(check)));
       case LedgerTopics.FetchBlocks fetch -> sendBlocks(sender, fetch);
-      case LedgerTopics.FetchFreshHead(Hash nonce) -> sendFreshHead(sender, nonce);
-      case LedgerTopics.SubmitClaims submit -> submitClaims(sender, submit);
+      case LedgerTopics.FetchFreshHead(Hash nonce) ->
+          leader.runWhenCommitted(() -> sendFreshHead(sender, nonce));
+      case LedgerTopics.SubmitClaims submit -> submitClaims(leader, sender, submit);
       case LedgerTopics.StoreZoneBlocks store -> {
         if (isWatchtowerOfSealedZone(sender, store.zone())) {
-          Response response = new LedgerTopics.ZoneBlocksStored(store.nonce());
-          zoneBlocks.storeBlocks(store.zone(), store.blocks(), () -> send(sender, response));
+          storeZoneBlocks(leader, sender, store);
         }
       }
       case LedgerTopics.FetchZoneBlocks fetch -> {
         if (isWatchtowerOfSealedZone(sender, fetch.zone())) {
-          zoneBlocks.tryReadBlocks(
-              fetch.zone(),
-              fetch.fromHeight(),
-              blocks -> send(sender, new LedgerTopics.ZoneBlocks(fetch, blocks)));
+          chain
+              .getZoneBlocks()
+              .tryReadBlocks(
+                  fetch.zone(),
+                  fetch.fromHeight(),
+                  blocks -> send(sender, new LedgerTopics.ZoneBlocks(fetch, blocks)));
         }
       }
       case LedgerTopics.FetchExits fetch -> {
-        if (hasZone(fetch.zone())) {
+        if (hasZone(reader, fetch.zone())) {
           ExitPage page = reader.listExits(fetch.zone(), fetch.fromIndex(), fetch.limit());
-          chain.runWhenDurable(() -> send(sender, new LedgerTopics.Exits(fetch, page)));
+          leader.runWhenCommitted(() -> send(sender, new LedgerTopics.Exits(fetch, page)));
         }
       }
       case LedgerTopics.LookUpReceiptHeights(long requestId, List<Address> channels) -> {
         if (channels.size() <= LedgerTopics.MAX_LOOKUP_ITEMS
-            && channels.stream().allMatch(channel -> hasZone(channel.zone()))) {
+            && channels.stream().allMatch(channel -> hasZone(reader, channel.zone()))) {
           List<Long> heights = channels.stream().map(reader::findMinReceiptHeight).toList();
           List<Long> sequences = channels.stream().map(reader::findOpenedSequence).toList();
-          chain.runWhenDurable(
+          leader.runWhenCommitted(
               () -> send(sender, new LedgerTopics.ReceiptHeights(requestId, heights, sequences)));
         }
       }
       case LedgerTopics.LookUpDeliveries(long requestId, List<LinkTransfer> transfers) -> {
         if (transfers.size() <= LedgerTopics.MAX_LOOKUP_ITEMS) {
-          List<Boolean> delivered = transfers.stream().map(this::isDelivered).toList();
-          chain.runWhenDurable(
+          List<Boolean> delivered = transfers.stream().map(it -> isDelivered(reader, it)).toList();
+          leader.runWhenCommitted(
               () -> send(sender, new LedgerTopics.Deliveries(requestId, delivered)));
         }
       }
       case LedgerTopics.HoldExits hold -> {
         if (sender.role() == NodeId.Role.WATCHTOWER
-            && hasZone(hold.zone())
-            && hasZone(hold.watchtowerZone())) {
-          chain.getQueue().requestHolds(hold.zone(), holdRequests.selectExits(sender, hold));
+            && hasZone(reader, hold.zone())
+            && hasZone(reader, hold.watchtowerZone())) {
+          leader.getQueue().requestHolds(hold.zone(), holdRequests.selectExits(sender, hold));
         }
       }
       case LedgerTopics.FetchCursors fetch -> {
-        if (hasZone(fetch.zone())) {
+        if (hasZone(reader, fetch.zone())) {
           CursorView cursors = reader.getCursors(fetch.zone());
-          chain.runWhenDurable(() -> send(sender, new LedgerTopics.Cursors(fetch, cursors)));
+          leader.runWhenCommitted(() -> send(sender, new LedgerTopics.Cursors(fetch, cursors)));
         }
       }
     }
   }
 
-  private boolean isDelivered(LinkTransfer transfer) {
-    return hasZone(transfer.senderZone())
-        && hasZone(transfer.recipientZone())
+  private void storeZoneBlocks(Leader leader, NodeId sender, LedgerTopics.StoreZoneBlocks request) {
+    var addition = new ZoneBlockStore.Addition(request.zone(), request.blocks());
+    leader.addZoneBlocks(addition);
+    leader.runWhenCommitted(
+        () -> {
+          if (chain.getZoneBlocks().containsAll(addition)) {
+            send(sender, new LedgerTopics.ZoneBlocksStored(request.nonce()));
+          }
+        });
+  }
+
+  private static boolean isDelivered(ContractReader reader, LinkTransfer transfer) {
+    return hasZone(reader, transfer.senderZone())
+        && hasZone(reader, transfer.recipientZone())
         && reader.isDelivered(
             transfer.id(),
             transfer.senderZone(),
@@ -157,7 +186,7 @@ final class PeerService {
             transfer.linkSequence());
   }
 
-  private boolean hasZone(int zone) {
+  private static boolean hasZone(ContractReader reader, int zone) {
     return zone >= 0 && zone < reader.getZoneCount();
   }
 
@@ -170,13 +199,13 @@ final class PeerService {
         && topology.getWatchtowers(zone).contains(sender);
   }
 
-  private void subscribe(NodeId sender, @Nullable SignedLedgerHeader known) {
+  private void subscribe(Leader leader, NodeId sender, @Nullable SignedLedgerHeader known) {
     if (known == null || confirmedNodes.contains(sender)) {
       addSubscriber(sender, known == null ? 0 : known.header().height());
     } else {
       chain
           .getRollbackGuard()
-          .checkHeader(known, () -> addSubscriber(sender, known.header().height()));
+          .checkHeader(leader, known, () -> addSubscriber(sender, known.header().height()));
     }
   }
 
@@ -211,15 +240,19 @@ final class PeerService {
     }
   }
 
-  private void submitClaims(NodeId sender, LedgerTopics.SubmitClaims submit) {
+  private void submitClaims(Leader leader, NodeId sender, LedgerTopics.SubmitClaims submit) {
     int claimCount = submit.claims().size();
     if (claimCount > ClaimBatchFormat.MAX_CLAIMS) {
       return;
     }
     Consumer<List<ClaimResult>> respond =
         results -> send(sender, new LedgerTopics.ClaimResults(submit.requestId(), results));
-    if (intake.tryAdmit()) {
-      intake.submit(submit.claims(), sender.role() == NodeId.Role.WATCHTOWER, respond);
+    if (intake.tryAdmit(leader)) {
+      intake.submit(
+          leader,
+          submit.claims(),
+          sender.role() == NodeId.Role.WATCHTOWER,
+          results -> leader.runWhenCommitted(() -> respond.accept(results)));
     } else {
       ClaimResult full =
           new ClaimResult(ClaimResult.Status.QUEUE_FULL, "too many claims await verification");

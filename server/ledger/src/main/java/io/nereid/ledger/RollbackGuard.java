@@ -45,7 +45,16 @@ final class RollbackGuard {
    * Runs {@code onConfirmed} if the log holds {@code known}. It never runs if the log cannot be
    * read now, so the follower repeats its request.
    */
-  void checkHeader(SignedLedgerHeader known, Runnable onConfirmed) {
+  void checkHeader(Leader leader, SignedLedgerHeader known, Runnable onConfirmed) {
+    if (known.header().height() <= durableHeight.getAsLong()) {
+      compareHeader(known, onConfirmed);
+    } else {
+      // A deposed leader lacks its successor's blocks, and commits nothing.
+      leader.runWhenCommitted(() -> compareHeader(known, onConfirmed));
+    }
+  }
+
+  private void compareHeader(SignedLedgerHeader known, Runnable onConfirmed) {
     long height = known.header().height();
     if (height < 1 || height > durableHeight.getAsLong()) {
       haltIfSigned(known);

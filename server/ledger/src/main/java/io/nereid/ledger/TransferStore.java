@@ -13,12 +13,13 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
-import io.nereid.runtime.disk.RecordLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +37,25 @@ final class TransferStore {
   /** Exactly one component is present. */
   record Entry(@Nullable IncomingTransfer transfer, @Nullable Receipt receipt) {}
 
+  /**
+   * An entry for a store that lacks it and has room.
+   *
+   * @param isSettled true if both zones' books cover the transfer, so that no delivery needs it
+   */
+  record Addition(Entry entry, boolean isSettled) {
+    static Addition ofDebit(DebitEvidence debit, boolean isSettled) {
+      return new Addition(new Entry(IncomingTransfer.of(debit), null), isSettled);
+    }
+
+    static Addition ofReceipt(Receipt receipt) {
+      return new Addition(new Entry(null, receipt), true);
+    }
+  }
+
   private static final Codec<Entry> CODEC =
       Codec.of(Entry.class).withVersion(2, Map.of(1, TransferEntryV1::read));
 
-  private final RecordLog log;
+  private final CountedLog log;
   private final RowTable positionsById;
 
   /** The key is the hash of a recipient and a reference, and then the index of the match. */
@@ -48,9 +64,6 @@ final class TransferStore {
   private final PayeeIndex transfers;
   private final PayeeIndex receipts;
 
-  /** The tasks that wait for {@link #syncAndRun}, or null if none is in progress. */
-  private @Nullable List<Runnable> deferredWriters;
-
   /** Blocks while it reads {@code directory}. */
   TransferStore(EventLoop loop, Disk directory, FileIdentity identity) {
     TableSet tables = new TableSet(TableSet.Snapshot.EMPTY);
@@ -58,57 +71,47 @@ final class TransferStore {
     this.positionsByReference = tables.openRowTable(3, 1);
     this.transfers = new PayeeIndex(tables);
     this.receipts = new PayeeIndex(tables);
-    this.log = RecordLog.open(loop, directory, identity);
-    log.replay(0, (position, record) -> indexEntry(CODEC.decode(record), position));
+    this.log =
+        new CountedLog(
+            loop,
+            directory,
+            identity,
+            (position, record) -> indexEntry(CODEC.decode(record), position));
   }
 
-  /** Runs {@code writer}, which may add entries, unless or after a sync blocks it. */
-  void runWriter(Runnable writer) {
-    if (deferredWriters == null) {
-      writer.run();
-    } else {
-      deferredWriters.add(writer);
+  int getEntryCount() {
+    return log.getCount();
+  }
+
+  /** Once this is false for {@code addition}, it stays so. */
+  boolean accepts(Addition addition) {
+    IncomingTransfer transfer = addition.entry.transfer;
+    if (transfer != null) {
+      return (!addition.isSettled || transfers.getCount() < MAX_RECEIPTS)
+          && findById(transfer.computeId()).isEmpty();
+    }
+    Hash id = Objects.requireNonNull(addition.entry.receipt).debit().transfer().id();
+    return receipts.getCount() < MAX_RECEIPTS && !receipts.contains(id);
+  }
+
+  void applyAddition(Addition addition) {
+    if (accepts(addition)) {
+      appendEntry(addition.entry);
     }
   }
 
-  /** Runs {@code task} at a moment when every added transfer is durable. One call at a time. */
-  void syncAndRun(Runnable task) {
-    if (log.isDurable()) {
-      task.run();
-      return;
-    }
-    List<Runnable> writers = new ArrayList<>();
-    deferredWriters = writers;
-    log.flush(
-        () -> {
-          deferredWriters = null;
-          task.run();
-          writers.forEach(Runnable::run);
-        });
+  void runWhenDurable(Runnable task) {
+    log.runWhenDurable(task);
   }
 
-  void addTransfer(Hash id, IncomingTransfer transfer) {
-    if (findById(id).isEmpty()) {
-      appendEntry(new Entry(transfer, null));
-    }
-  }
-
-  /** Takes a transfer that both zones' books cover, whose receipt may be lost. */
-  void addSettledTransfer(DebitEvidence debit) {
-    if (transfers.getCount() < MAX_RECEIPTS) {
-      addTransfer(debit.transfer().id(), IncomingTransfer.of(debit));
-    }
+  /** See {@link CountedLog#openReader}. */
+  Iterator<Entry> openReader(int fromIndex, IntConsumer onBytesRead) {
+    return log.openReader(fromIndex, CODEC::decode, onBytesRead);
   }
 
   /** Like {@link #findReceipts}, for the transfers. */
   List<Long> findTransfers(Address payee, long fromIndex) {
     return transfers.listPositions(payee, fromIndex, MAX_MATCHES);
-  }
-
-  void addReceipt(Receipt receipt) {
-    if (receipts.getCount() < MAX_RECEIPTS && !receipts.contains(receipt.debit().transfer().id())) {
-      appendEntry(new Entry(null, receipt));
-    }
   }
 
   /** Returns the positions of a page of the receipts of {@code payee}, in the order of arrival. */
@@ -132,7 +135,7 @@ final class TransferStore {
     return CODEC.decode(log.read(position));
   }
 
-  private void appendEntry(Entry entry) {
+  void appendEntry(Entry entry) {
     indexEntry(entry, log.append(CODEC.encode(entry)));
   }
 

@@ -7,13 +7,14 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
-import io.nereid.runtime.disk.RecordLog;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -31,6 +32,8 @@ final class ZoneBlockStore {
 
   record StoredBlock(int zone, ZoneBlock block) {}
 
+  record Addition(int zone, List<ZoneBlock> blocks) {}
+
   private record Location(BlockId id, long position, int byteCount) {}
 
   private static final class ZoneIndex {
@@ -39,34 +42,63 @@ final class ZoneBlockStore {
   }
 
   private final EventLoop loop;
-  private final RecordLog log;
+  private final CountedLog log;
   private final Map<Integer, ZoneIndex> indexes = new HashMap<>();
   private int openReadCount;
 
   /** Blocks while it reads {@code directory}. */
   ZoneBlockStore(EventLoop loop, Disk directory, FileIdentity identity) {
     this.loop = loop;
-    this.log = RecordLog.open(loop, directory, identity);
-    log.replay(0, (position, record) -> addLocation(CODEC.decode(record), position));
+    this.log =
+        new CountedLog(
+            loop,
+            directory,
+            identity,
+            (position, record) -> addLocation(CODEC.decode(record), position));
+  }
+
+  int getBlockCount() {
+    return log.getCount();
   }
 
   /**
-   * Runs {@code onDurable} once all of {@code blocks} are synced. It never runs if the zone's limit
-   * is reached, or if another block has one of their heights, which takes a stolen key.
+   * Stores the blocks up to the first that exceeds the zone's limit, or whose height another block
+   * has, which takes a stolen key.
    */
-  void storeBlocks(int zone, List<ZoneBlock> blocks, Runnable onDurable) {
-    ZoneIndex index = getIndex(zone);
-    for (ZoneBlock block : blocks) {
+  void applyAddition(Addition addition) {
+    ZoneIndex index = getIndex(addition.zone);
+    for (ZoneBlock block : addition.blocks) {
       Location known = index.locationsByHeight.get(block.id().height());
       if (known == null && index.byteCount + block.payload().size() <= MAX_ZONE_BYTES) {
-        StoredBlock stored = new StoredBlock(zone, block);
-        addLocation(stored, log.append(CODEC.encode(stored)));
+        appendBlock(new StoredBlock(addition.zone, block));
       } else if (known == null || !known.id.equals(block.id())) {
-        log.flush(() -> {});
         return;
       }
     }
-    log.flush(onDurable);
+  }
+
+  boolean containsAll(Addition addition) {
+    Map<Long, Location> locations = getIndex(addition.zone).locationsByHeight;
+    return addition.blocks.stream()
+        .map(ZoneBlock::id)
+        .allMatch(
+            id -> {
+              Location known = locations.get(id.height());
+              return known != null && known.id.equals(id);
+            });
+  }
+
+  void appendBlock(StoredBlock stored) {
+    addLocation(stored, log.append(CODEC.encode(stored)));
+  }
+
+  void runWhenDurable(Runnable task) {
+    log.runWhenDurable(task);
+  }
+
+  /** See {@link CountedLog#openReader}. */
+  Iterator<StoredBlock> openReader(int fromIndex, IntConsumer onBytesRead) {
+    return log.openReader(fromIndex, CODEC::decode, onBytesRead);
   }
 
   /** Passes consecutive blocks to {@code callback}, unless there are none or the store is busy. */

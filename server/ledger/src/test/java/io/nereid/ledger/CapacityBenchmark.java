@@ -61,7 +61,7 @@ final class CapacityBenchmark {
   public static void main(String[] arguments) {
     LocalDisk disk = new LocalDisk(Path.of(arguments[0]));
     ContractSnapshotFile file = new ContractSnapshotFile(disk, GENESIS);
-    PageCache cache = Chain.createPageCache(disk);
+    PageCache cache = ContractStore.createPageCache(disk);
     if (arguments.length == 1) {
       ContractSnapshotFile.Snapshot snapshot = Objects.requireNonNull(file.read(cache));
       System.out.printf(

@@ -43,15 +43,16 @@ final class Servers {
 
     return switch (environment.network().getLocalNode().role()) {
       case LEDGER -> {
-        LedgerNode.start(
+        LedgerNode ledger =
+            LedgerNode.start(
                 environment,
                 genesis,
                 topology,
                 KeyFiles.read(config.getSigningKeyFile(0)),
                 Objects.requireNonNullElse(
-                    settings.fallbackWindow(), DisputeSummary.getDefaultFallbackWindow(genesis)))
-            .setMaxChannels(settings.resolveZoneOptions().maxChannels());
-        yield Runnable::run;
+                    settings.fallbackWindow(), DisputeSummary.getDefaultFallbackWindow(genesis)));
+        ledger.setMaxChannels(settings.resolveZoneOptions().maxChannels());
+        yield ledger::prepareShutdown;
       }
       case WATCHTOWER -> {
         WatchtowerNode.start(

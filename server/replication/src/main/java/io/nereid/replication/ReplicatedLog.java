@@ -4,10 +4,9 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.net.NodeId;
 import java.util.Iterator;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A log that three replicas agree on. Owned by the event loop. */
-public interface ReplicatedLog {
+public interface ReplicatedLog extends CommandLog {
   int MAX_COMMAND_BYTES = 4 << 20;
 
   /** The deterministic consumer of the log. */
@@ -66,15 +65,6 @@ public interface ReplicatedLog {
   }
 
   /**
-   * Appends a non-empty {@code command} of at most 4 MiB. Between gaining and losing leadership,
-   * the applied commands are exactly this replica's proposals, in order and as the same arrays.
-   */
-  void propose(byte[] command);
-
-  /** Returns the replica that this one believes to be the leader. */
-  @Nullable NodeId getLeader();
-
-  /**
    * Returns the newest version that every replica supported when it last started. A leader proposes
    * nothing newer, so the replicas can be upgraded one at a time.
    */
@@ -105,11 +95,6 @@ public interface ReplicatedLog {
   int countReportingPeers();
 
   /**
-   * Returns true once the start-up guard has passed, unless this replica lags or its sync hangs.
-   */
-  boolean isCaughtUp();
-
-  /**
    * Returns whether this replica has forgotten nothing since a time at which no commit of {@code
    * part}, such as a zone, had been lost. A replica that restarts regains that from its peers.
    */
@@ -124,22 +109,10 @@ public interface ReplicatedLog {
   void transferLeadership(Runnable onDone);
 
   /**
-   * Like {@link #transferLeadership}, but this replica then leaves the group, so that it is not
-   * elected again. Its next start waits for only one peer.
-   */
-  void prepareShutdown(Runnable onDone);
-
-  /**
    * From now on, this replica hands over to {@code peer} once that has kept up for a while, and has
    * reported a readiness no lower than this replica's.
    */
   void setPreferredLeader(NodeId peer);
-
-  /**
-   * Reports, about every second, how much the state machine could serve if it led; 0 means nothing.
-   * A leader hands over to a follower whose {@code readiness} has lately been higher.
-   */
-  void reportReadiness(int readiness);
 
   /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
   void stop();

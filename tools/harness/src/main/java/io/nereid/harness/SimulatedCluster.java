@@ -45,6 +45,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -68,19 +70,34 @@ public final class SimulatedCluster {
       int challengeWindow,
       long bond,
       int gatewayCount,
-      int groupSize) {
+      int groupSize,
+      boolean hasLedgerCopies) {
     public static Options ofZones(int zoneCount) {
-      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L, 0, 1);
+      return new Options(zoneCount, 3, 500, 120, 1_000_000_000_000L, 0, 1, false);
     }
 
     public Options withWatchtowers(int count) {
       return new Options(
-          zoneCount, count, blockIntervalMillis, challengeWindow, bond, gatewayCount, groupSize);
+          zoneCount,
+          count,
+          blockIntervalMillis,
+          challengeWindow,
+          bond,
+          gatewayCount,
+          groupSize,
+          hasLedgerCopies);
     }
 
     public Options withBlockIntervalMillis(int millis) {
       return new Options(
-          zoneCount, watchtowerCount, millis, challengeWindow, bond, gatewayCount, groupSize);
+          zoneCount,
+          watchtowerCount,
+          millis,
+          challengeWindow,
+          bond,
+          gatewayCount,
+          groupSize,
+          hasLedgerCopies);
     }
 
     public Options withChallengeWindow(int blockCount) {
@@ -91,12 +108,20 @@ public final class SimulatedCluster {
           blockCount,
           bond,
           gatewayCount,
-          groupSize);
+          groupSize,
+          hasLedgerCopies);
     }
 
     public Options withGateways(int count) {
       return new Options(
-          zoneCount, watchtowerCount, blockIntervalMillis, challengeWindow, bond, count, groupSize);
+          zoneCount,
+          watchtowerCount,
+          blockIntervalMillis,
+          challengeWindow,
+          bond,
+          count,
+          groupSize,
+          hasLedgerCopies);
     }
 
     public Options withBond(long amount) {
@@ -107,7 +132,20 @@ public final class SimulatedCluster {
           challengeWindow,
           amount,
           gatewayCount,
-          groupSize);
+          groupSize,
+          hasLedgerCopies);
+    }
+
+    public Options withLedgerCopies(boolean hasCopies) {
+      return new Options(
+          zoneCount,
+          watchtowerCount,
+          blockIntervalMillis,
+          challengeWindow,
+          bond,
+          gatewayCount,
+          groupSize,
+          hasCopies);
     }
 
     /** Puts every {@code size} consecutive zones in one group. */
@@ -119,7 +157,8 @@ public final class SimulatedCluster {
           challengeWindow,
           bond,
           gatewayCount,
-          size);
+          size,
+          hasLedgerCopies);
     }
   }
 
@@ -135,6 +174,8 @@ public final class SimulatedCluster {
   private SupportAgents supportAgents = SupportAgents.NONE;
   private final Host client;
   private final Map<NodeId, GroupNode> groupNodes = new HashMap<>();
+  private final Map<NodeId, LedgerNode> ledgerNodes = new HashMap<>();
+  private BiConsumer<NodeId, LedgerHead> ledgerHeadListener = (_, _) -> {};
   private final Set<NodeId> upgradedNodes = new HashSet<>();
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
@@ -181,6 +222,9 @@ public final class SimulatedCluster {
             Topologies.formGroups(
                 Topologies.create(options.zoneCount, options.watchtowerCount), options.groupSize),
             options.gatewayCount);
+    if (options.hasLedgerCopies) {
+      topology = Topologies.addLedgerCopies(topology);
+    }
     startNodes(List.of());
     client = simulation.addClient("harness", _ -> {});
   }
@@ -209,14 +253,7 @@ public final class SimulatedCluster {
                   GatewayNode.start(
                           env, genesis, installed, GatewayOptions.DEFAULT, () -> true, () -> false)
                       .addFront(env.loop(), process.router());
-              case LEDGER ->
-                  LedgerNode.start(
-                      env,
-                      genesis,
-                      installed,
-                      ledgerKey,
-                      getFallbackWindow(),
-                      LEDGER_SNAPSHOT_INTERVAL);
+              case LEDGER -> startLedger(env, installed);
               case WATCHTOWER ->
                   WatchtowerNode.start(
                       env,
@@ -254,6 +291,31 @@ public final class SimulatedCluster {
     }
   }
 
+  private void startLedger(Environment env, Topology installed) {
+    NodeId node = env.network().getLocalNode();
+    LedgerNode ledger =
+        LedgerNode.start(
+            env, genesis, installed, ledgerKey, getFallbackWindow(node), LEDGER_SNAPSHOT_INTERVAL);
+    ledger.addHeadListener(head -> ledgerHeadListener.accept(node, head));
+    ledgerNodes.put(node, ledger);
+  }
+
+  /** Passes to {@code listener} each head that any copy of the ledger has signed and stored. */
+  public void setLedgerHeadListener(BiConsumer<NodeId, LedgerHead> listener) {
+    ledgerHeadListener = listener;
+  }
+
+  /** Lists two more copies and starts them. The ledger joins them once it restarts. */
+  public void addLedgerCopies() {
+    List<NodeId> known = topology.listNames();
+    topology = Topologies.addLedgerCopies(topology);
+    startNodes(known);
+  }
+
+  public List<Host> listLedgerHosts() {
+    return topology.listNames(NodeId.Role.LEDGER).stream().map(simulation::getHost).toList();
+  }
+
   /**
    * The client loop of a gateway or a replica forwards some paths to its core. With one router for
    * both, a path that the core lacks would be forwarded again without end.
@@ -273,9 +335,13 @@ public final class SimulatedCluster {
 
   /** Starts what SIGTERM does to the running {@code replica}, which stops when that is done. */
   public void shutDownReplica(Host replica) {
-    GroupNode node = Objects.requireNonNull(groupNodes.get(replica.getNodeId()));
+    NodeId node = replica.getNodeId();
+    Consumer<Runnable> shutdown =
+        node.role() == NodeId.Role.LEDGER
+            ? Objects.requireNonNull(ledgerNodes.get(node))::prepareShutdown
+            : Objects.requireNonNull(groupNodes.get(node))::prepareShutdown;
     EventLoop loop = replica.getLoop();
-    loop.execute(() -> node.prepareShutdown(() -> loop.execute(replica::crash)));
+    loop.execute(() -> shutdown.accept(() -> loop.execute(replica::crash)));
   }
 
   /** Lists one more zone and starts its replicas. The other nodes learn of it as they restart. */
@@ -382,7 +448,11 @@ public final class SimulatedCluster {
 
   /** Returns how many blocks a sealed zone waits for attestations. */
   public long getFallbackWindow() {
-    return 2L * genesis.challengeWindow() + (upgradedNodes.contains(NodeId.LEDGER) ? 4 : 0);
+    return getFallbackWindow(NodeId.LEDGER);
+  }
+
+  private long getFallbackWindow(NodeId ledger) {
+    return 2L * genesis.challengeWindow() + (upgradedNodes.contains(ledger) ? 4 : 0);
   }
 
   public List<Host> listReplicas(int zone) {

@@ -51,6 +51,12 @@ public final class Topologies {
         topology.groups());
   }
 
+  public static Topology addLedgerCopies(Topology topology) {
+    List<Topology.Node> nodes = new ArrayList<>(topology.nodes());
+    nodes.addAll(1, NodeId.LEDGER_COPIES.stream().skip(1).map(Topologies::createNode).toList());
+    return topology.withNodes(List.copyOf(nodes));
+  }
+
   /** Adds a zone as a group of its own, with the watchtowers of zone 0. */
   public static Topology addZone(Topology topology) {
     int zone = topology.getZoneCount();

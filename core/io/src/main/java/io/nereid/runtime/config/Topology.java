@@ -263,7 +263,8 @@ public record Topology(
   /**
    * Returns this topology with the addresses, gateways and spare watchtowers of {@code newer}. The
    * zones and their watchtowers stay, since nodes must change those in a procedure's order. So does
-   * the address of {@code local}, whose successor may run elsewhere.
+   * the address of {@code local}, whose successor may run elsewhere. A ledger gains copies only
+   * with its {@code client.json}, since it would run alone again after the loss of its disk.
    */
   public Topology withAddressesOf(Topology newer, NodeId local) {
     Map<NodeId, Node> merged = new LinkedHashMap<>();
@@ -273,8 +274,13 @@ public record Topology(
     newer.nodes.stream()
         .filter(node -> node.name.role() != NodeId.Role.ZONE || merged.containsKey(node.name))
         .filter(node -> !getGroupReplica(node.name).equals(local))
+        .filter(node -> node.name.role() != local.role() || !isAddedCopy(node.name))
         .forEach(node -> merged.put(node.name, node));
     return new Topology(List.copyOf(merged.values()), zoneWatchtowers, newer.gateways, groups);
+  }
+
+  private boolean isAddedCopy(NodeId node) {
+    return node.role() == NodeId.Role.LEDGER && !listNames().contains(node);
   }
 
   /** Returns the topology of a client that calls the nodes directly. */

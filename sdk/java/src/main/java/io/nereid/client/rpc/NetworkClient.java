@@ -55,7 +55,9 @@ public final class NetworkClient {
 
     ServerGroup ledgerNode =
         new ServerGroup(
-            loop, http, new ServerSelector("the ledger", bindUrls(List.of(NodeId.LEDGER)), 0));
+            loop,
+            http,
+            new ServerSelector("the ledger", this.topology.bind(this::listLedgerUrls), 0));
     this.ledgerServer = preferGateways(ledgerNode);
     this.verifier = new RefreshingVerifier(loop, genesis, this.topology, this::listHeadSources);
     this.networkId = verifier.getCurrent().getRegistry().networkId();
@@ -284,6 +286,14 @@ public final class NetworkClient {
   private ServerGroup createGroup(String name, List<NodeId> nodes) {
     int initialIndex = loop.getRandom().nextInt(nodes.size());
     return new ServerGroup(loop, http, new ServerSelector(name, bindUrls(nodes), initialIndex));
+  }
+
+  /** Every copy answers, since a follower forwards to the leader. */
+  private List<String> listLedgerUrls() {
+    Topology current = getTopology();
+    return current.listNames(NodeId.Role.LEDGER).stream()
+        .map(it -> current.getNode(it).url())
+        .toList();
   }
 
   private UrlSource bindUrls(List<NodeId> nodes) {

@@ -82,6 +82,7 @@ public final class LedgerClient {
   private final List<Call<FetchZoneBlocks, List<ZoneBlock>>> zoneBlockCalls = new ArrayList<>();
   private final List<Call<CheckHeader, CheckHeader>> checkCalls = new ArrayList<>();
   private final Map<Long, Consumer<@Nullable Response>> openRequests = new HashMap<>();
+  private NodeId leader = NodeId.LEDGER;
   private @Nullable LedgerHead head;
   private long headReceivedNanos;
   private @Nullable SignedLedgerHeader storedHeader;
@@ -257,7 +258,16 @@ public final class LedgerClient {
 
   private void renewSubscription() {
     boolean headIsNewer = storedHeader == null || getHeight() > storedHeader.header().height();
-    sendRequest(new Subscribe(head != null && headIsNewer ? head.signedHeader() : storedHeader));
+    Request request =
+        new Subscribe(head != null && headIsNewer ? head.signedHeader() : storedHeader);
+    network.listLedgerNodes().forEach(copy -> network.send(copy, LedgerTopics.REQUESTS, request));
+  }
+
+  private void followLeader(NodeId copy) {
+    if (!copy.equals(leader)) {
+      leader = copy;
+      renewSubscription();
+    }
   }
 
   private long getHeight() {
@@ -265,11 +275,11 @@ public final class LedgerClient {
   }
 
   private void sendRequest(Request request) {
-    network.send(NodeId.LEDGER, LedgerTopics.REQUESTS, request);
+    network.send(leader, LedgerTopics.REQUESTS, request);
   }
 
   private void receiveResponse(NodeId sender, Response response) {
-    if (!sender.equals(NodeId.LEDGER)) {
+    if (sender.role() != NodeId.Role.LEDGER) {
       return;
     }
     switch (response) {
@@ -291,6 +301,7 @@ public final class LedgerClient {
               .filter(call -> call.request.nonce().equals(nonce))
               .forEach(call -> call.complete(nonce));
       case HeaderConfirmed(CheckHeader request) -> completeCalls(checkCalls, request, request);
+      case LedgerTopics.Leading _ -> followLeader(sender);
       case FreshHead fresh -> receiveFreshHead(fresh);
       case ClaimResults results -> finishRequest(results.requestId(), response);
       case ReceiptHeights heights -> finishRequest(heights.requestId(), response);

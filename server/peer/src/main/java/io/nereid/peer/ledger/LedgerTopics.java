@@ -32,7 +32,10 @@ public final class LedgerTopics {
   /** A message to the ledger. */
   public sealed interface Request {}
 
-  /** Asks for every new head for a few renewal periods, and for the current one if it is newer. */
+  /**
+   * Asks for every new head for a few renewal periods, and for the current one if it is newer. It
+   * goes to every copy, and the other requests to the leader.
+   */
   @Variant(1)
   public record Subscribe(@Nullable SignedLedgerHeader known) implements Request {}
 
@@ -128,6 +131,10 @@ public final class LedgerTopics {
 
   @Variant(10)
   public record Deliveries(long requestId, List<Boolean> delivered) implements Response {}
+
+  /** The sender is the copy that leads. It answers each subscription, and starts each term. */
+  @Variant(11)
+  public record Leading() implements Response {}
 
   @Variant(20)
   public record HeaderConfirmed(CheckHeader request) implements Response {}

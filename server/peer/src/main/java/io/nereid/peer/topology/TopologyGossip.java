@@ -127,7 +127,7 @@ public final class TopologyGossip {
             : topology.listAssignedZones(local).stream()
                 .flatMap(zone -> topology.getWatchtowers(zone).stream())
                 .toList();
-    return Stream.concat(quorum.stream(), Stream.of(NodeId.LEDGER))
+    return Stream.concat(quorum.stream(), NodeId.LEDGER_COPIES.stream())
         .filter(peers::contains)
         .distinct()
         .toList();

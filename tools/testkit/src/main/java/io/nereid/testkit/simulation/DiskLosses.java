@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives hosts empty, old and corrupt disks within the fault model: one member of each group of
- * three at a time, and never the ledger, except its snapshot.
+ * three at a time, and of a ledger without copies only the snapshot.
  */
 final class DiskLosses {
   private final RunContext context;
@@ -59,7 +59,7 @@ final class DiskLosses {
       return !wallets.holdsLastEvidence(host);
     }
     recoveringHosts.removeIf(supervisor::hasRecovered);
-    return !host.equals(context.getLedgerHost())
+    return (context.hasLedgerCopies() || host.getNodeId().role() != NodeId.Role.LEDGER)
         && !hasRestoredWatchtowers
         && Stream.concat(recoveringHosts.stream(), corruptHosts.stream())
             .noneMatch(other -> !other.equals(host) && shareGroup(host, other));
@@ -101,12 +101,13 @@ final class DiskLosses {
     markCorrupt(server);
   }
 
-  /** Stops the ledger, which must then recover from its log alone. */
-  void damageLedgerSnapshot() {
-    Host ledger = context.getLedgerHost();
+  /** Stops {@code ledger}, which must then recover from its blocks alone. */
+  void damageLedgerSnapshot(Host ledger) {
     ledger.losePower();
     damageOneOf(
-        ledger.getDrive().listPaths().stream().filter(it -> it.contains("snapshot")).toList(),
+        ledger.getDrive().listPaths().stream()
+            .filter(it -> it.contains("contract-snapshot"))
+            .toList(),
         ledger,
         ledger);
   }
@@ -134,6 +135,8 @@ final class DiskLosses {
     corruptHosts.add(server);
     if (server.getNodeId().role() == NodeId.Role.ZONE) {
       supervisor.markDamaged(server);
+    } else if (server.getNodeId().role() == NodeId.Role.LEDGER) {
+      supervisor.markReplaceable(server);
     }
   }
 
@@ -233,10 +236,11 @@ final class DiskLosses {
 
   private boolean shareGroup(Host host, Host other) {
     List<Host> pair = List.of(host, other);
-    return IntStream.range(0, context.getZoneCount())
-        .anyMatch(
-            zone ->
-                context.cluster().listReplicas(zone).containsAll(pair)
-                    || context.cluster().listWatchtowers(zone).containsAll(pair));
+    return context.cluster().listLedgerHosts().containsAll(pair)
+        || IntStream.range(0, context.getZoneCount())
+            .anyMatch(
+                zone ->
+                    context.cluster().listReplicas(zone).containsAll(pair)
+                        || context.cluster().listWatchtowers(zone).containsAll(pair));
   }
 }

@@ -4,25 +4,51 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.protocol.ledger.LedgerHeader;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Checks the two rules that order a block's disk writes before its effects. */
+/** Checks the rules that order a block's disk writes before its effects. */
 final class DurabilityRules {
   private final RunContext context;
   private final SyncedWrites syncedWrites;
   private final Map<Hash, SignedHeader> sentHeaders = new HashMap<>();
+  private final Map<Long, LedgerHead> ledgerHeads = new HashMap<>();
   private final Set<Hash> releasedHashes = new HashSet<>();
 
   DurabilityRules(RunContext context) {
     this.context = context;
     this.syncedWrites = new SyncedWrites(context.listServers());
+    context.cluster().setLedgerHeadListener(this::checkLedgerHead);
+  }
+
+  /** The ledger signs one head for each height, and only once two of its copies have synced it. */
+  private void checkLedgerHead(NodeId copy, LedgerHead head) {
+    LedgerHead first = ledgerHeads.putIfAbsent(head.getHeight(), head);
+    if (first != null && !first.equals(head)) {
+      context.reportViolation(
+          "P2",
+          "OneLedgerBlockPerHeight",
+          "%s signed a second block %d".formatted(copy, head.getHeight()));
+    } else if (first == null && context.hasLedgerCopies()) {
+      byte[] header = Codec.of(LedgerHeader.class).encode(head.signedHeader().header());
+      int copyCount = syncedWrites.countCopies(context.cluster().listLedgerHosts(), header);
+      if (copyCount < SyncedWrites.QUORUM) {
+        context.reportViolation(
+            "P2",
+            "CommitThenSign",
+            "%s signed ledger block %d when %d copies had synced it"
+                .formatted(copy, head.getHeight(), copyCount));
+      }
+    }
   }
 
   /** Commit, then sign: two replicas have synced each transfer that {@code block} debits. */
@@ -49,14 +75,16 @@ final class DurabilityRules {
    * watchtowers' disks, or the ledger's, whose claims hold no zone signature.
    */
   void checkRelease(SignedHeader released, String route) {
-    List<Host> holders =
-        new ArrayList<>(context.cluster().listWatchtowers(released.header().zone()));
-    holders.add(context.getLedgerHost());
+    List<Host> watchtowers = context.cluster().listWatchtowers(released.header().zone());
+    List<Host> ledgers = context.cluster().listLedgerHosts();
     SignedHeader signed = released;
     while (signed != null && releasedHashes.add(signed.header().computeHash())) {
       BlockHeader header = signed.header();
       context.coverage().increment("zone.blocks_released");
-      int copyCount = syncedWrites.countCopies(holders, signed.signature());
+      int copyCount = syncedWrites.countCopies(watchtowers, signed.signature());
+      if (copyCount < SyncedWrites.QUORUM) {
+        copyCount += Math.min(1, syncedWrites.countCopies(ledgers, signed.signature()));
+      }
       if (copyCount < SyncedWrites.QUORUM) {
         context.reportViolation(
             "P1",

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -92,7 +93,7 @@ final class FaultInjector {
           (random.nextInt(4) == 0 ? context.listServers() : drawGroup(zone))
               .forEach(member -> holdHost(fault, member, member::losePower));
       case PAUSE -> pauseHost(host, zone);
-      case DEPOSED_LEADER -> supervisor.findLeader(zone).ifPresent(this::deposeLeader);
+      case DEPOSED_LEADER -> drawLeader(zone).ifPresent(this::deposeLeader);
       case ISOLATION -> scheduleEnd(fault, host, partitions.block(List.of(host), hosts));
       case PARTITION, ONE_WAY_PARTITION -> partitionHosts(fault, host);
       case ZONE_PARTITION -> partitionZone(zone);
@@ -102,8 +103,10 @@ final class FaultInjector {
       case FULL_DISK -> fillDisk(host);
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, BAD_FILE -> loseDisk(fault, host);
       case BAD_FILE_WHILE_RUNNING -> damageRunningServer(context.drawElement(drawGroup(zone)));
-      case BAD_LEDGER_SNAPSHOT ->
-          holdHost(fault, context.getLedgerHost(), disks::damageLedgerSnapshot);
+      case BAD_LEDGER_SNAPSHOT -> {
+        Host ledger = context.drawElement(context.cluster().listLedgerHosts());
+        holdHost(fault, ledger, () -> disks.damageLedgerSnapshot(ledger));
+      }
       case RESTORED_WATCHTOWERS -> restoreWatchtowers();
       case DISK_LOSS_IN_QUORUM -> loseDiskInQuorum(drawGroup(zone));
       case CLOCK_SKEW ->
@@ -113,10 +116,22 @@ final class FaultInjector {
 
   private Host drawHost(int zone) {
     Host anyHost = context.drawElement(hosts);
-    return random.nextInt(4) == 0 ? supervisor.findLeader(zone).orElse(anyHost) : anyHost;
+    return random.nextInt(4) == 0 ? drawLeader(zone).orElse(anyHost) : anyHost;
+  }
+
+  /** Returns whether a fault of a replicated log hits the ledger's instead of a zone's. */
+  private boolean drawLedgerTarget() {
+    return context.hasLedgerCopies() && random.nextInt(3) == 0;
+  }
+
+  private Optional<Host> drawLeader(int zone) {
+    return drawLedgerTarget() ? supervisor.findLedgerLeader() : supervisor.findLeader(zone);
   }
 
   private List<Host> drawGroup(int zone) {
+    if (drawLedgerTarget()) {
+      return context.cluster().listLedgerHosts();
+    }
     return random.nextBoolean()
         ? context.cluster().listReplicas(zone)
         : context.cluster().listWatchtowers(zone);
@@ -152,7 +167,11 @@ final class FaultInjector {
   }
 
   private void shutDownReplica(int zone) {
-    List<Host> replicas = new ArrayList<>(context.cluster().listReplicas(zone));
+    List<Host> replicas =
+        new ArrayList<>(
+            drawLedgerTarget()
+                ? context.cluster().listLedgerHosts()
+                : context.cluster().listReplicas(zone));
     Collections.shuffle(replicas, random);
     Host replica = replicas.getFirst();
     if (!replica.isRunning() || !supervisor.tryHold(replica)) {
@@ -197,7 +216,10 @@ final class FaultInjector {
       leader.pause();
       Cancellable partition =
           partitions.block(
-              List.of(leader), context.cluster().listReplicas(leader.getNodeId().zone()));
+              List.of(leader),
+              leader.getNodeId().listQuorum().stream()
+                  .map(context.getSimulation()::getHost)
+                  .toList());
       context.schedule(
           ELECTION_TIME,
           () -> {

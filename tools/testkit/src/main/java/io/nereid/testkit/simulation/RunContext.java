@@ -4,11 +4,12 @@ import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ApiException;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import io.nereid.testkit.check.HistoryChecker;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
@@ -36,8 +37,16 @@ record RunContext(
     return scenario.cluster().zoneCount();
   }
 
+  /** Returns the running copy of the ledger that has the most blocks, or else a stopped one. */
   Host getLedgerHost() {
-    return getSimulation().getHost(NodeId.LEDGER);
+    return Collections.max(
+        cluster.listLedgerHosts(),
+        Comparator.comparingLong(
+            it -> it.isRunning() ? it.getMetrics().getValue("nereid_ledger_height") : -1));
+  }
+
+  boolean hasLedgerCopies() {
+    return cluster.getTopology().hasLedgerCopies();
   }
 
   List<Host> listServers() {
@@ -104,7 +113,7 @@ record RunContext(
   }
 
   private boolean mayHaveSeal() {
-    return !getLedgerHost().isRunning()
+    return !cluster.listLedgerHosts().stream().allMatch(Host::isRunning)
         || IntStream.range(0, getZoneCount())
             .anyMatch(zone -> isGaugeSet(getLedgerHost(), "nereid_ledger_zone_sealed", zone));
   }

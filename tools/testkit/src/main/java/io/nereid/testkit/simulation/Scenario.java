@@ -113,6 +113,7 @@ public record Scenario(
     }
     boolean hasReadFlood = cluster.zoneCount() > 1 && random.nextInt(16) == 0;
     ZoneOptions zoneOptions = isSmall ? drawZoneOptions(random) : ZoneOptions.DEFAULT;
+    cluster = cluster.withLedgerCopies(random.nextBoolean());
     return new Scenario(
         incidents.stream().anyMatch(Incident::losesWatchtowerQuorum)
             ? cluster.withWatchtowers(Topology.WATCHTOWERS_PER_ZONE * cluster.zoneCount())

@@ -23,6 +23,7 @@ final class Supervisor {
   private final List<Host> servers;
   private final Set<Host> heldHosts = new HashSet<>();
   private final Set<Host> damagedHosts = new HashSet<>();
+  private final Set<Host> replaceableHosts = new HashSet<>();
   private final Set<Host> leaders = new HashSet<>();
   private final Set<ServerProcess> processes = new LinkedHashSet<>();
 
@@ -57,12 +58,27 @@ final class Supervisor {
     return context.cluster().listReplicas(zone).stream().filter(Supervisor::isLeader).findFirst();
   }
 
+  Optional<Host> findLedgerLeader() {
+    return context.cluster().listLedgerHosts().stream()
+        .filter(it -> context.isGaugeSet(it, "nereid_ledger_leader"))
+        .findFirst();
+  }
+
+  /** Lets the operator empty the disk of {@code copy}, of the ledger, once it stops on damage. */
+  void markReplaceable(Host copy) {
+    markDamaged(copy);
+    replaceableHosts.add(copy);
+  }
+
   /** Returns whether {@code server} counts toward the quorums of its groups again. */
   boolean hasRecovered(Host server) {
     if (!server.isRunning()) {
       return false;
     }
     SimulatedMetrics metrics = server.getMetrics();
+    if (server.getNodeId().role() == NodeId.Role.LEDGER) {
+      return metrics.getValue("nereid_ledger_caught_up") == 1;
+    }
     return server.getNodeId().role() == NodeId.Role.ZONE
         ? metrics.getValue("nereid_raft_caught_up") == 1
         : listZoneValues(server.getNodeId(), metrics, "nereid_watchtower_active").stream()
@@ -81,6 +97,10 @@ final class Supervisor {
         coverage.add("zone.link_pulls", metrics.sumValues("nereid_zone_link_pulls_total"));
         coverage.add(
             "zone.recipient_queries", metrics.sumValues("nereid_zone_recipient_queries_total"));
+      } else if (process.node.role() == NodeId.Role.LEDGER) {
+        coverage.add(
+            "ledger.blocks_fetched", metrics.getValue("nereid_ledger_fetched_blocks_total"));
+        coverage.add("ledger.reloads", metrics.getValue("nereid_ledger_reloads_total"));
       } else if (process.node.role() == NodeId.Role.GATEWAY) {
         for (String result : List.of("direct", "pending", "declined", "unreachable")) {
           coverage.add(
@@ -117,6 +137,10 @@ final class Supervisor {
     for (Host host : context.getSimulation().listHosts()) {
       if (!host.isRunning() && !isHeld(host)) {
         context.traceEvent("restart of " + host + " after " + host.listIoFailures().getLast());
+        if (replaceableHosts.contains(host)) {
+          context.coverage().increment("ledger.damaged_copies_emptied");
+          host.getDrive().wipe();
+        }
         host.start();
       }
     }
@@ -128,7 +152,12 @@ final class Supervisor {
         leaders.remove(server);
       } else if (leaders.add(server)) {
         context.traceEvent(server + " leads");
-        context.coverage().increment("raft.elections");
+        context
+            .coverage()
+            .increment(
+                server.getNodeId().role() == NodeId.Role.ZONE
+                    ? "raft.elections"
+                    : "ledger.elections");
       }
     }
     context.schedule(PERIOD, this::tick);
@@ -142,7 +171,10 @@ final class Supervisor {
 
   private static boolean isLeader(Host server) {
     return server.isRunning()
-        && server.getNodeId().role() == NodeId.Role.ZONE
-        && server.getMetrics().getValue("nereid_raft_leader") == 1;
+        && switch (server.getNodeId().role()) {
+          case ZONE -> server.getMetrics().getValue("nereid_raft_leader") == 1;
+          case LEDGER -> server.getMetrics().getValue("nereid_ledger_leader") == 1;
+          case WATCHTOWER, GATEWAY -> false;
+        };
   }
 }

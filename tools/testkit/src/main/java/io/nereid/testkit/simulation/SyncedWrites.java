@@ -37,12 +37,16 @@ final class SyncedWrites {
 
   /** Returns how many of {@code group}, up to a quorum, have synced {@code signature}. */
   int countCopies(List<Host> group, Signature signature) {
+    return countCopies(group, signature.toBytes());
+  }
+
+  int countCopies(List<Host> group, byte[] content) {
     // The newest writes come first, on all disks in turn, so a disk without a copy costs little.
     Deque<Iterator<String>> disks = new ArrayDeque<>();
     for (Host host : group) {
       disks.add(Objects.requireNonNull(writesByHost.get(host)).reversed().iterator());
     }
-    String pattern = decodeLatin1(signature.toBytes());
+    String pattern = decodeLatin1(content);
     int copyCount = 0;
     while (copyCount < QUORUM && !disks.isEmpty()) {
       Iterator<String> writes = disks.remove();

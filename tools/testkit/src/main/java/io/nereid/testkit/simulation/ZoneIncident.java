@@ -206,7 +206,7 @@ final class ZoneIncident {
     List<Host> away = watchtowers.subList(0, awayCount);
     List<Host> cutOff = new ArrayList<>(away);
     cutOff.addAll(replicas);
-    Cancellable cutoff = partitions.block(cutOff, List.of(context.getLedgerHost()));
+    Cancellable cutoff = partitions.block(cutOff, context.cluster().listLedgerHosts());
     outageCount++;
     Runnable endIncident =
         () -> {
@@ -296,7 +296,7 @@ final class ZoneIncident {
     List<Host> others = new ArrayList<>(context.listServers());
     others.removeAll(replicas);
     Cancellable isolation = partitions.block(replicas, others);
-    Cancellable ledgerCutoff = partitions.block(replicas, List.of(context.getLedgerHost()));
+    Cancellable ledgerCutoff = partitions.block(replicas, context.cluster().listLedgerHosts());
     scheduleRepair(context.drawDuration(MAX_REACTION_TIME), isolation::cancel);
     outageCount++;
     replaceKey(
@@ -315,7 +315,7 @@ final class ZoneIncident {
                 replicas,
                 watchtowers,
                 Stream.concat(replicas.stream(), watchtowers.stream()).toList()));
-    Cancellable cutoff = partitions.block(side, List.of(context.getLedgerHost()));
+    Cancellable cutoff = partitions.block(side, context.cluster().listLedgerHosts());
     wallets.fileStaleExit(zone);
     Duration window = context.scenario().getChallengeWindow();
     Duration duration =
