@@ -160,3 +160,17 @@ tests:
         eval_time: 5m
         exp_samples:
           - { value: 1, labels: "{}" }
+
+  - name: a zone that is sealed after a ledger failover needs no leader, and a recovering copy fires
+    interval: 1m
+    input_series:
+      - { values: 0 0 stale, series: 'nereid_ledger_zone_sealed{instance="ledger", zone="0"}' }
+      - { values: _ _ 1+0x20, series: 'nereid_ledger_zone_sealed{instance="ledger-1", zone="0"}' }
+      - { values: 1 1 0+0x20, series: 'nereid_ledger_caught_up{instance="ledger"}' }
+      - { values: 1+0x22, series: 'nereid_ledger_caught_up{instance="ledger-1"}' }
+      - { values: 0+30x22, series: 'nereid_ledger_height{instance="ledger-1"}' }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", alertname=~"ZoneWithoutLeader|WatchtowerQuorumLost|LedgerCopy.*"})
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: '{alertname="LedgerCopyRecovering", instance="ledger"}' }

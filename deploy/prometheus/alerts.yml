@@ -109,7 +109,7 @@ groups:
     rules:
       - alert: ZoneWithoutLeader
         expr: |
-          count by (zone) (last_over_time(nereid_ledger_zone_sealed[1d]) == 0)
+          max by (zone) (last_over_time(nereid_ledger_zone_sealed[1d])) == 0
           unless on (zone) nereid_zone_serving == 1
         for: 20s
         labels: { severity: critical }
@@ -119,7 +119,7 @@ groups:
 
       - alert: WatchtowerQuorumLost
         expr: |
-          count by (zone) (last_over_time(nereid_ledger_zone_sealed[1d]) == 0)
+          max by (zone) (last_over_time(nereid_ledger_zone_sealed[1d])) == 0
           unless on (zone) sum by (zone) (nereid_watchtower_active) >= 2
         for: 20s
         labels: { severity: critical }
@@ -135,6 +135,14 @@ groups:
         annotations:
           summary: "The ledger has made no block for 30 s."
           runbook: docs/runbooks.md#ledgerstalled
+
+      - alert: LedgerCopyRecovering
+        expr: nereid_ledger_caught_up == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not count toward the ledger's quorum."
+          runbook: docs/runbooks.md#ledgercopyrecovering
 
       - alert: LinksDown
         expr: |

@@ -10,8 +10,10 @@ import { shuffleGateways } from './gateway-order.js';
 import { type Fetch, hasErrorCode } from './http.js';
 import { NodeGroup, type UrlSource } from './node-group.js';
 
+const Node = struct({ name: text, url: text, host: optional(text), site: optional(text) });
 const Topology = struct({
-  nodes: list(struct({ name: text, url: text, host: optional(text), site: optional(text) })),
+  nodes: list(Node),
+  ledgerCopies: optional(list(Node)),
   zoneWatchtowers: list(list(text)),
   gateways: optional(list(struct({ url: text, streamUrl: text }))),
 });
@@ -84,7 +86,8 @@ export class TopologyFollower {
   }
 
   listNodeUrls(namePrefix: string): string[] {
-    return this.#config.topology.nodes
+    const { nodes, ledgerCopies = [] } = this.#config.topology;
+    return [...nodes, ...ledgerCopies]
       .filter(({ name }) => name.startsWith(namePrefix))
       .map(({ url }) => url);
   }

@@ -87,6 +87,8 @@ export function assessNode(node: NodeReport, overview: Overview): Status {
   const [finding] = listNodeFindings(node, overview);
   if (finding) return finding;
   if (node.error !== undefined) return { tone: 'critical', label: 'Unreachable' };
+  if (node.name.startsWith('ledger') && hasLedgerCopies(overview))
+    return { tone: 'good', label: node.gauges.nereid_ledger_leader === 1 ? 'Leader' : 'Follower' };
   if (!node.name.startsWith('zone-')) return { tone: 'good', label: 'Ready' };
   return { tone: 'good', label: node.gauges.nereid_zone_serving === 1 ? 'Leader' : 'Follower' };
 }
@@ -117,8 +119,13 @@ export function assessZones(overview: Overview): ZoneHealth[] {
 
 export function assessNetwork(overview: Overview): Status {
   const findings = listFindings(overview);
-  const ledgerFinding = findings.find(({ subject, tone }) => subject === 'ledger' && tone === 'critical');
-  if (ledgerFinding)
+  const ledgerFinding = findings.find(
+    ({ subject, tone }) => subject.startsWith('ledger') && tone === 'critical',
+  );
+  const hasWorkingLeader = overview.nodes.some(
+    (node) => node.gauges.nereid_ledger_leader === 1 && assessNode(node, overview).tone !== 'critical',
+  );
+  if (ledgerFinding && !hasWorkingLeader)
     return { tone: 'critical', label: `Ledger ${ledgerFinding.label.toLowerCase().replace('ledger ', '')}` };
   const gateways = overview.nodes.filter(({ name }) => name.startsWith('gateway-'));
   if (gateways.length > 0 && gateways.every((node) => assessNode(node, overview).tone === 'critical'))
@@ -145,6 +152,10 @@ export function countUnacknowledgedBlocks(account: ZoneAccount, ledgerHeight: bi
   return account.unacknowledgedSince === 0n || account.sealedAt > 0n
     ? undefined
     : ledgerHeight - account.unacknowledgedSince;
+}
+
+function hasLedgerCopies({ nodes }: Overview): boolean {
+  return nodes.some(({ name }) => name.startsWith('ledger-'));
 }
 
 function isInSealedZone({ name }: NodeReport, { sealedZones }: Overview): boolean {

@@ -44,7 +44,9 @@ export function ExitsPage({ network, overview: { ledger, nodes } }: PageProps) {
   const zone = selectedZone ?? (firstZone.current ??= affected[0]?.zone ?? 0);
   const getQueueDepth = (lane: string) =>
     formatCount(
-      nodes.find(({ name }) => name === 'ledger')?.gauges[`nereid_ledger_queue_depth{lane="${lane}"}`],
+      nodes.find(({ gauges }) => gauges.nereid_ledger_leader === 1)?.gauges[
+        `nereid_ledger_queue_depth{lane="${lane}"}`
+      ],
     );
 
   const columns: Column<ZoneAccount & { zone: number }>[] = [

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       AddZoneCommand.class,
       RegisterZoneCommand.class,
       AddWatchtowerCommand.class,
+      AddLedgerCopiesCommand.class,
       DrainWatchtowerCommand.class,
       RemoveNodeCommand.Watchtower.class,
       AddGatewayCommand.class,

@@ -17,13 +17,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replace",
     description =
-        "Issues a new server, replica, watchtower or gateway, and revokes the old one's certificates.")
+        "Issues a new server, replica, watchtower, gateway or copy of the ledger, and revokes the old one's certificates.")
 @SuppressWarnings("NullAway.Init")
 final class ReplaceNodeCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin OperatorOptions options;
 
-  @Parameters(paramLabel = "NODE", description = "For example server-2, zone-3-1 or watchtower-0.")
+  @Parameters(
+      paramLabel = "NODE",
+      description = "For example server-2, zone-3-1, watchtower-0 or ledger-1.")
   String name;
 
   @Option(names = "--host", description = "Default: the node's current host.")

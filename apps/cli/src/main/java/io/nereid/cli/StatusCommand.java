@@ -82,7 +82,8 @@ final class StatusCommand implements Callable<Integer> {
       return node.status() == null ? "unreachable" : "recovering";
     } else if (node.listFailures().stream().anyMatch(HealthChecks.Failure::disqualifying)) {
       return "failing";
-    } else if (node.name().role() == NodeId.Role.ZONE) {
+    } else if (node.name().role() == NodeId.Role.ZONE
+        || (node.name().role() == NodeId.Role.LEDGER && !node.isSingleLedger())) {
       return node.isLeader() ? "leader" : "follower";
     }
     return "ready";

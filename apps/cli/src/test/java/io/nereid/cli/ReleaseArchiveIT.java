@@ -64,7 +64,7 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
             null,
             null,
             true,
-            machine.apply(1),
+            List.of(machine.apply(1)),
             watchtowers,
             zones,
             List.of(new NetworkSpec.Machine("127.0.0.20", port, port + 1, port + 2)),

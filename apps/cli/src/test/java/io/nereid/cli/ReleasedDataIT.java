@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.nereid.cluster.FreePorts;
+import io.nereid.cluster.LocalCluster;
 import io.nereid.protocol.codec.Json;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -117,6 +121,30 @@ class ReleasedDataIT {
       assertHistoryIsIntact(network, "bob", "");
       assertHistoryIsIntact(network, "shop", "--watchtowers");
       assertHistoryIsIntact(network, "vault", "--watchtowers");
+      assertNetworkIsHealthy(network);
+    }
+  }
+
+  /** The copy {@code ledger} is then lost, so the payouts rest on what the added ones fetched. */
+  @ParameterizedTest
+  @ValueSource(strings = {"exit-in-window", "delivery", "delivery-38d83f2c"})
+  void addedLedgerCopiesContinueTheReleasedBlocks(String archive) throws IOException {
+    try (ReleasedNetwork network = ReleasedNetwork.start(archive, directory)) {
+      LocalCluster cluster = network.cluster();
+      int port = FreePorts.findRange(4);
+      network.runCommand(
+          "operator add-ledger-copies 127.0.0.1 127.0.0.1 --peer-ports %d,%d --http-ports %d,%d --deployment @cluster"
+              .formatted(port, port + 1, port + 2, port + 3));
+      cluster.reloadTopology();
+      NodeId.LEDGER_COPIES.stream().skip(1).forEach(cluster::start);
+      cluster.restart(NodeId.LEDGER);
+      cluster.waitUntilReady();
+      cluster.kill(NodeId.LEDGER);
+      Directories.deleteTree(cluster.getDataDirectory(NodeId.LEDGER));
+
+      assertExitIsPaid(network, "bob", 0);
+      network.runCommand("operator replace ledger --deployment @cluster");
+      cluster.start(NodeId.LEDGER);
       assertNetworkIsHealthy(network);
     }
   }

@@ -14,7 +14,6 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
-import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +61,7 @@ final class ConsoleApi {
 
     ConsoleApi api = new ConsoleApi(routes);
     ServerGroup watchtowers = network.getAllWatchtowers();
-    ServerGroup ledger = network.getServer(NodeId.LEDGER);
+    ServerGroup ledger = network.getLedgerNodes();
     api.addCall(
         "GET",
         "/api/audit",

@@ -44,7 +44,7 @@ final class Monitor {
   private static final Pattern GAUGES =
       Pattern.compile(
           PROCESS_GAUGES.pattern()
-              + "|nereid_(ledger_queue_depth.*|zone_(serving|height|released_height|channels|pending_transfers|unsettled_outflow))");
+              + "|nereid_(ledger_(leader|queue_depth.*)|zone_(serving|height|released_height|channels|pending_transfers|unsettled_outflow))");
 
   /** The last two scrapes of one node. */
   private static final class Target {
@@ -135,7 +135,8 @@ final class Monitor {
     if (openRequestCount > 0) {
       return;
     }
-    openRequestCount = targets.size() + 1;
+    List<NodeId> ledgers = topology.listNames(NodeId.Role.LEDGER);
+    openRequestCount = targets.size() + ledgers.size();
     for (Target target : targets) {
       fetchBody(
           target.node,
@@ -146,11 +147,13 @@ final class Monitor {
           error -> target.recordScrape(null, error));
     }
     // The ledger's scrape reports the failure.
-    fetchBody(
-        topology.getNode(NodeId.LEDGER),
-        "/v1/ledger/head",
-        body -> head = Json.decode(body, LedgerHead.class),
-        _ -> {});
+    for (NodeId ledger : ledgers) {
+      fetchBody(
+          topology.getNode(ledger),
+          "/v1/ledger/head",
+          body -> head = Json.decode(body, LedgerHead.class),
+          _ -> {});
+    }
   }
 
   private void fetchBody(

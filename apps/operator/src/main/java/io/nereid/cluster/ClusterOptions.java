@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serverCount the zone servers; with 0 each replica is a process
  * @param hotZones the zones that get a group of their own on the servers
+ * @param ledgerCount 1, or 3 for a ledger with copies
  * @param fallbackWindow in ledger blocks; null keeps the stored one, or the default of 7 days
  * @param basePort the first of two consecutive ports per node, and three per gateway; 0 picks free
  *     ones
@@ -34,6 +35,7 @@ public record ClusterOptions(
     int gatewayCount,
     int serverCount,
     List<Integer> hotZones,
+    int ledgerCount,
     Duration blockInterval,
     int challengeWindow,
     @Nullable Long fallbackWindow,
@@ -89,7 +91,9 @@ public record ClusterOptions(
         0,
         65_536
             - countPorts(
-                watchtowerCount, countGroups(zoneCount, serverCount, hotZones), gatewayCount));
+                ledgerCount + watchtowerCount,
+                countGroups(zoneCount, serverCount, hotZones),
+                gatewayCount));
   }
 
   /** Returns the production defaults, with three watchtowers and the JIT mode for this machine. */
@@ -104,6 +108,7 @@ public record ClusterOptions(
         0,
         0,
         List.of(),
+        1,
         Duration.ofMillis(Genesis.DEFAULT_BLOCK_INTERVAL_MILLIS),
         Genesis.DEFAULT_CHALLENGE_WINDOW,
         null,
@@ -128,6 +133,10 @@ public record ClusterOptions(
           copy.serverCount = count;
           copy.hotZones = zonesWithOwnGroup;
         });
+  }
+
+  public ClusterOptions withLedgerCopies() {
+    return modify(copy -> copy.ledgerCount = NodeId.LEDGER_COPIES.size());
   }
 
   public ClusterOptions withBlockInterval(Duration interval) {
@@ -166,7 +175,8 @@ public record ClusterOptions(
   public ClusterOptions withEagerCompilation(int coreCount) {
     int replicaProcessCount = serverCount > 0 ? serverCount : NodeId.REPLICAS_PER_ZONE * zoneCount;
     return coreCount
-            < MIN_CORES_PER_NODE_FOR_EAGER_COMPILER * (1 + watchtowerCount + replicaProcessCount)
+            < MIN_CORES_PER_NODE_FOR_EAGER_COMPILER
+                * (ledgerCount + watchtowerCount + replicaProcessCount)
         ? this
         : withJvmOptions(_ -> EAGER_COMPILER_OPTIONS);
   }
@@ -178,7 +188,10 @@ public record ClusterOptions(
   /** Returns the network on loopback ports, which this call reserves if {@code basePort} is 0. */
   public NetworkSpec createSpec() {
     int portCount =
-        countPorts(watchtowerCount, countGroups(zoneCount, serverCount, hotZones), gatewayCount);
+        countPorts(
+            ledgerCount + watchtowerCount,
+            countGroups(zoneCount, serverCount, hotZones),
+            gatewayCount);
     AtomicInteger nextPort =
         new AtomicInteger(basePort != 0 ? basePort : FreePorts.findRange(portCount));
     IntFunction<NetworkSpec.Machine> takePorts =
@@ -189,7 +202,7 @@ public record ClusterOptions(
         };
     IntFunction<List<NetworkSpec.Machine>> takeMachines =
         count -> IntStream.range(0, count).mapToObj(_ -> takePorts.apply(PORTS_PER_NODE)).toList();
-    NetworkSpec.Machine ledger = takePorts.apply(PORTS_PER_NODE);
+    List<NetworkSpec.Machine> ledger = takeMachines.apply(ledgerCount);
     List<NetworkSpec.Machine> watchtowers = takeMachines.apply(watchtowerCount);
     List<NetworkSpec.Zone> zones =
         IntStream.range(0, zoneCount)
@@ -239,6 +252,7 @@ public record ClusterOptions(
         copy.gatewayCount,
         copy.serverCount,
         copy.hotZones,
+        copy.ledgerCount,
         copy.blockInterval,
         copy.challengeWindow,
         copy.fallbackWindow,
@@ -254,6 +268,7 @@ public record ClusterOptions(
     int gatewayCount = gatewayCount();
     int serverCount = serverCount();
     List<Integer> hotZones = hotZones();
+    int ledgerCount = ledgerCount();
     Duration blockInterval = blockInterval();
     int challengeWindow = challengeWindow();
     @Nullable Long fallbackWindow = fallbackWindow();
@@ -264,8 +279,8 @@ public record ClusterOptions(
     PeerRouter peerRouter = peerRouter();
   }
 
-  private static int countPorts(int watchtowerCount, int groupCount, int gatewayCount) {
-    return PORTS_PER_NODE * (1 + watchtowerCount + NodeId.REPLICAS_PER_ZONE * groupCount)
+  private static int countPorts(int otherNodeCount, int groupCount, int gatewayCount) {
+    return PORTS_PER_NODE * (otherNodeCount + NodeId.REPLICAS_PER_ZONE * groupCount)
         + PORTS_PER_GATEWAY * gatewayCount;
   }
 

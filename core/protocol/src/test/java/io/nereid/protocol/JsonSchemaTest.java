@@ -42,8 +42,8 @@ import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.ledger.Claim;
-import java.lang.invoke.MethodType;
 import java.io.IOException;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Method;
@@ -136,7 +136,7 @@ class JsonSchemaTest {
 
   private Map<String, Object> describeType(Class<?> type) {
     Class<?> unboxed = MethodType.methodType(type).unwrap().returnType();
- if (SCALARS.containsKey(unboxed)) {
+    if (SCALARS.containsKey(unboxed)) {
       return SCALARS.get(unboxed);
     } else if (PATTERNS.containsKey(type)) {
       return createObject("type", "string", "pattern", PATTERNS.get(type));

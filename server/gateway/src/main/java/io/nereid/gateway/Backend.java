@@ -37,7 +37,7 @@ final class Backend {
 
     static final Timing WATCHTOWERS = new Timing(Duration.ofSeconds(1), Duration.ofSeconds(4));
 
-    static final Timing BRIEF = new Timing(Duration.ofMillis(200), Duration.ofMillis(500));
+    static final Timing BRIEF = new Timing(Duration.ofSeconds(1), Duration.ofMillis(500));
 
     /** For a request that any node answers from memory, and behind which others wait. */
     static final Timing ANY_NODE = new Timing(Duration.ofMillis(100), Duration.ofMillis(500));

@@ -131,9 +131,15 @@ public final class LedgerNode {
     return chain.getHead();
   }
 
+  private boolean isLeader() {
+    return copy.getLeader() != null;
+  }
+
+  /** Only the leader exports the contract's gauges, since a copy that catches up shows old ones. */
   private void registerMetrics(Metrics metrics, Genesis genesis, int zoneCount) {
 
-    metrics.registerGauge(
+    metrics.registerGaugeWhile(
+        this::isLeader,
         "nereid_ledger_challenge_window_blocks",
         "The challenge window, which is also the length of the seal countdown",
         genesis::challengeWindow);
@@ -156,9 +162,7 @@ public final class LedgerNode {
         "Loads of the contract after a block that was not committed",
         chain::getReloadCount);
     metrics.registerGauge(
-        "nereid_ledger_leader",
-        "1 if this process makes the blocks",
-        () -> copy.getLeader() == null ? 0 : 1);
+        "nereid_ledger_leader", "1 if this process makes the blocks", () -> isLeader() ? 1 : 0);
     registerZoneGauges(
         metrics,
         zoneCount,
@@ -202,7 +206,8 @@ public final class LedgerNode {
   private void registerLaneMetrics(Metrics metrics, ClaimQueue queue) {
     for (LedgerStatus.Lane described : queue.describeLanes()) {
       String lane = described.name();
-      metrics.registerGauge(
+      metrics.registerGaugeWhile(
+          this::isLeader,
           "nereid_ledger_queue_depth",
           "Claims that wait for a block",
           () -> measureLane(lane, LedgerStatus.Lane::queueDepth),
@@ -273,7 +278,8 @@ public final class LedgerNode {
       ToLongBiFunction<LedgerHead, Integer> value) {
     for (int i = 0; i < zoneCount; i++) {
       int zone = i;
-      metrics.registerGauge(
+      metrics.registerGaugeWhile(
+          this::isLeader,
           "nereid_ledger_zone_" + name,
           help,
           () -> {

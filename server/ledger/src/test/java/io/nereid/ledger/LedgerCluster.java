@@ -14,6 +14,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerBlock;
+import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.LedgerHeader;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpRequest;
@@ -24,32 +25,46 @@ import io.nereid.simulator.Simulation;
 import io.nereid.simulator.Topologies;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** One ledger, one follower that checks every head that it is sent, and one HTTP client. */
+/** A ledger, one follower that checks every head that it is sent, and one HTTP client. */
 final class LedgerCluster {
   static final Duration TIMEOUT = Duration.ofMinutes(30);
 
   final Genesis genesis = createGenesis(ZONE_COUNT, WINDOW);
-  final Topology topology = Topologies.create(ZONE_COUNT, 3);
+  private final int snapshotInterval;
+
+  /** Every head that any copy has stored. */
+  final Set<LedgerHead> signedHeads = new HashSet<>();
+
   final Simulation simulation;
   final Host ledger;
   final Host wallet;
   final LedgerClient client;
   final NavigableMap<Long, LedgerHeader> headers = new TreeMap<>();
 
+  /** What each ledger process reads at its start. */
+  Topology topology;
+
+  /** The copy that gets the HTTP requests. */
+  NodeId target = NodeId.LEDGER;
+
   LedgerCluster(long seed) {
+    this(seed, Topologies.create(ZONE_COUNT, 3), ContractStore.DEFAULT_SNAPSHOT_INTERVAL);
+  }
+
+  LedgerCluster(long seed, Topology topology, int snapshotInterval) {
+    this.topology = topology;
+    this.snapshotInterval = snapshotInterval;
     simulation = new Simulation(seed);
-    ledger =
-        simulation.addNode(
-            topology.getNode(NodeId.LEDGER),
-            environment ->
-                LedgerNode.start(
-                    environment, genesis, topology, LEDGER, genesis.challengeWindow()));
+    topology.listNames(NodeId.Role.LEDGER).forEach(this::startCopy);
+    ledger = simulation.getHost(NodeId.LEDGER);
     wallet = simulation.addClient("wallet", _ -> {});
     client =
         new LedgerClient(
@@ -57,6 +72,20 @@ final class LedgerCluster {
             genesis);
     client.followHead(head -> headers.put(head.getHeight(), head.signedHeader().header()));
     waitForBlocks(1);
+  }
+
+  void startCopy(NodeId copy) {
+    simulation.addNode(
+        topology.getNode(copy),
+        environment ->
+            LedgerNode.start(
+                    environment,
+                    genesis,
+                    topology,
+                    LEDGER,
+                    genesis.challengeWindow(),
+                    snapshotInterval)
+                .addHeadListener(signedHeads::add));
   }
 
   void waitForBlocks(long count) {
@@ -77,11 +106,14 @@ final class LedgerCluster {
       Map<String, String> query,
       byte[] body,
       Consumer<HttpResponse> callback) {
-    HttpRequest request = new HttpRequest(method, path, query, Map.of(), new Bytes(body));
+    startRequest(new HttpRequest(method, path, query, Map.of(), new Bytes(body)), callback);
+  }
+
+  void startRequest(HttpRequest request, Consumer<HttpResponse> callback) {
     wallet
         .getHttpClient()
         .fetch(
-            topology.getNode(NodeId.LEDGER).url(),
+            topology.getNode(target).url(),
             request,
             TIMEOUT,
             callback,

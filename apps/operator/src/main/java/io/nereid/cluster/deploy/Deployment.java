@@ -86,8 +86,9 @@ public record Deployment(Path path) {
         deployment.getIssuer().getAuthorityKeyFile(),
         Pem.encode(authority.getKey()).getBytes(StandardCharsets.UTF_8));
     topology.getProcesses().keySet().forEach(name -> deployment.createProcess(topology, name));
-    KeyFiles.write(
-        deployment.getNodeDirectory(topology, NodeId.LEDGER).getSigningKeyFile(0), ledgerKey);
+    for (NodeId ledger : topology.listNames(NodeId.Role.LEDGER)) {
+      KeyFiles.write(deployment.getNodeDirectory(topology, ledger).getSigningKeyFile(0), ledgerKey);
+    }
     for (int zone = 0; zone < zoneKeys.size(); zone++) {
       deployment.writeZoneKey(topology, zone, 0, new ReplicaKey(zoneKeys.get(zone), 0));
     }
@@ -211,6 +212,9 @@ public record Deployment(Path path) {
       next.getWatchtowers(zone).forEach(watchtower -> updateWatchtowerSlots(network, watchtower));
     }
     added.stream()
+        .filter(node -> node.role() == NodeId.Role.LEDGER)
+        .forEach(copy -> configureLedgerCopy(next, copy));
+    added.stream()
         .filter(node -> node.role() == NodeId.Role.WATCHTOWER)
         .forEach(
             node -> {
@@ -221,6 +225,14 @@ public record Deployment(Path path) {
         .issueCertificates(
             network, added, DEFAULT_CERTIFICATE_VALIDITY, getIssuer().readRegistry());
     publishChange(network);
+  }
+
+  /** Any copy may lead, so each has the ledger's key and the settings of its rules. */
+  private void configureLedgerCopy(Topology topology, NodeId copy) {
+    NodeDirectory source = getNodeDirectory(topology, NodeId.LEDGER);
+    NodeDirectory directory = getNodeDirectory(topology, copy);
+    KeyFiles.write(directory.getSigningKeyFile(0), KeyFiles.read(source.getSigningKeyFile(0)));
+    directory.copyLedgerSettings(source);
   }
 
   /**
@@ -437,7 +449,7 @@ public record Deployment(Path path) {
       NodeDirectory directory = getNodeDirectory(network.topology(), node);
       if (node.role() == NodeId.Role.WATCHTOWER && directory.findWatchtowerCredentials() == null) {
         steps.put(directory.getWatchtowerKeyFile(), () -> writeNextWatchtowerKey(network, node));
-      } else if (node.equals(NodeId.LEDGER)
+      } else if (node.role() == NodeId.Role.LEDGER
           && fallbackWindow != null
           && !fallbackWindow.equals(directory.readSettings().fallbackWindow())) {
         steps.put(directory.getSettingsFile(), () -> directory.writeFallbackWindow(fallbackWindow));

@@ -1,5 +1,6 @@
 package io.nereid.cluster.deploy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param bond each zone's bond and net debit cap, unless the zone has its own
  * @param treasuryBalance the initial balance of the treasury's ledger account
  * @param httpsOnLoopback whether nodes on loopback serve HTTPS, as all other nodes do
+ * @param ledger one machine, or a list of three for its copies
  * @param publicUrl the one name at which wallets reach all gateways, if there is one
  * @param publicStreamUrl the same for their stream listeners; by default {@code publicUrl}
  * @param zones may be omitted for {@code zoneCount}
@@ -38,7 +40,12 @@ public record NetworkSpec(
     @Nullable Long fallbackWindow,
     @Nullable Long minimumWithdrawal,
     @Nullable Boolean httpsOnLoopback,
-    Machine ledger,
+    @JsonFormat(
+            with = {
+              JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY,
+              JsonFormat.Feature.WRITE_SINGLE_ELEM_ARRAYS_UNWRAPPED
+            })
+        List<Machine> ledger,
     List<Machine> watchtowers,
     @Nullable List<Zone> zones,
     @Nullable List<Machine> gateways,
@@ -52,6 +59,8 @@ public record NetworkSpec(
   public NetworkSpec {
     if (name.isBlank()) {
       throw new MalformedException("name is '" + name + "', expected the network's name");
+    } else if (ledger.size() != 1 && ledger.size() != NodeId.LEDGER_COPIES.size()) {
+      throw new MalformedException("ledger has " + ledger.size() + " machines, expected 1 or 3");
     } else if ((zones == null) == (zoneCount == null)) {
       throw new MalformedException("expected either zones or zone_count");
     } else if (servers == null && (zoneCount != null || hotZones != null)) {
@@ -66,6 +75,9 @@ public record NetworkSpec(
       rejectRegions("zones[" + zone + "].replicas", zones.get(zone).replicas);
     }
     rejectRegions("servers", servers);
+    if (ledger.size() > 1) {
+      rejectRegions("ledger", ledger);
+    }
   }
 
   /** An operator who gives a replica a region expects the isolation that only a site provides. */

@@ -45,7 +45,9 @@ public final class Placement {
     List<Topology.Node> nodes = new ArrayList<>();
     BiConsumer<NodeId, NetworkSpec.Machine> addNode =
         (name, machine) -> nodes.add(createNode(name, machine, null, nodes, usesHttps));
-    addNode.accept(NodeId.LEDGER, spec.ledger());
+    for (int index = 0; index < spec.ledger().size(); index++) {
+      addNode.accept(NodeId.LEDGER_COPIES.get(index), spec.ledger().get(index));
+    }
     for (int index = 0; index < spec.watchtowers().size(); index++) {
       addNode.accept(NodeId.ofWatchtower(index), spec.watchtowers().get(index));
     }
@@ -209,6 +211,24 @@ public final class Placement {
         isolation);
   }
 
+  /** Returns {@code topology}, whose ledger is one process, with a copy on each of two machines. */
+  public static Topology addLedgerCopies(Topology topology, List<NetworkSpec.Machine> machines) {
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    int ledgerIndex = nodes.indexOf(topology.getNode(NodeId.LEDGER));
+    for (int index = 1; index < NodeId.LEDGER_COPIES.size(); index++) {
+      NodeId name = NodeId.LEDGER_COPIES.get(index);
+      nodes.add(
+          ledgerIndex + index,
+          createNode(name, machines.get(index - 1), null, nodes, usesHttps(topology)));
+    }
+    return assembleTopology(
+        nodes,
+        topology.zoneWatchtowers(),
+        topology.groups(),
+        topology.findPublicEndpoint(),
+        Isolation.SHARED_HOST);
+  }
+
   /** Returns {@code topology} with one more gateway, which is its last node. */
   public static Topology addGateway(Topology topology, NetworkSpec.Machine machine) {
     return addNode(topology, NodeId.Role.GATEWAY, NodeId::ofGateway, machine);
@@ -277,6 +297,10 @@ public final class Placement {
     Topology topology = groups == null ? ungrouped : ungrouped.withGroups(groups);
     if (isolation == Isolation.SEPARATE_HOSTS) {
       checkIsolation(topology);
+    }
+    if (topology.hasLedgerCopies()
+        && (isolation == Isolation.SEPARATE_HOSTS || !Sites.isOneHost(topology))) {
+      checkLedgerHosts(topology);
     }
     Sites.checkHosts(topology);
     Sites.checkQuorums(topology);
@@ -351,6 +375,25 @@ public final class Placement {
           "port " + port + " of " + name + " is already used by " + owner + " on that host");
     }
     return port;
+  }
+
+  /**
+   * The ledger holds the second copy of a sealed zone's last blocks, and a watchtower the first.
+   */
+  private static void checkLedgerHosts(Topology topology) {
+    for (NodeId copy : NodeId.LEDGER_COPIES) {
+      String host = topology.getNode(copy).host();
+      for (Topology.Node other : topology.listPeers()) {
+        NodeId.Role role = other.name().role();
+        if (other.host().equals(host)
+            && !other.name().equals(copy)
+            && (role == NodeId.Role.LEDGER || role == NodeId.Role.WATCHTOWER)) {
+          throw new MalformedException(
+              "%s and %s are both on host '%s', but a copy of the ledger shares no host with another copy or a watchtower"
+                  .formatted(copy, other.name(), host));
+        }
+      }
+    }
   }
 
   private static void checkIsolation(Topology topology) {

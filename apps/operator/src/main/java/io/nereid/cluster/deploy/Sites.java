@@ -78,7 +78,8 @@ public final class Sites {
             .filter(
                 node ->
                     node.name().role() == NodeId.Role.ZONE
-                        || node.name().role() == NodeId.Role.WATCHTOWER)
+                        || node.name().role() == NodeId.Role.WATCHTOWER
+                        || (node.name().role() == NodeId.Role.LEDGER && topology.hasLedgerCopies()))
             .toList();
     Topology.Node withSite =
         members.stream().filter(it -> it.site() != null).findAny().orElse(null);
@@ -89,23 +90,29 @@ public final class Sites {
       if (node.site() == null) {
         throw new MalformedException(
             ("%s on host '%s' has no site, but %s is in site '%s'; expected a site for every"
-                    + " replica and watchtower, or for none")
+                    + " %s and watchtower, or for none")
                 .formatted(
                     node.getProcessName(),
                     node.host(),
                     withSite.getProcessName(),
-                    withSite.site()));
+                    withSite.site(),
+                    topology.hasLedgerCopies() ? "copy of the ledger, replica" : "replica"));
       }
     }
     for (int zone = 0; zone < topology.getZoneCount(); zone++) {
-      checkQuorum(topology, zone, "replicas", NodeId.listReplicas(zone));
-      checkQuorum(topology, zone, "watchtowers", topology.getWatchtowers(zone));
+      checkQuorum(topology, "replicas of zone " + zone, NodeId.listReplicas(zone));
+      checkQuorum(topology, "watchtowers of zone " + zone, topology.getWatchtowers(zone));
     }
+    checkQuorum(topology, "copies of the ledger", topology.listNames(NodeId.Role.LEDGER));
+  }
+
+  static boolean isOneHost(Topology topology) {
+    return topology.nodes().stream().map(Topology.Node::host).distinct().count() == 1;
   }
 
   /** Fails if a host is in two sites, unless it runs the whole network, as in a test. */
   static void checkHosts(Topology topology) {
-    if (topology.nodes().stream().map(Topology.Node::host).distinct().count() == 1) {
+    if (isOneHost(topology)) {
       return;
     }
     Map<String, Topology.Node> firstByHost = new HashMap<>();
@@ -124,16 +131,15 @@ public final class Sites {
     }
   }
 
-  private static void checkQuorum(Topology topology, int zone, String kind, List<NodeId> quorum) {
+  private static void checkQuorum(Topology topology, String kind, List<NodeId> quorum) {
     Map<@Nullable String, Topology.Node> membersBySite = new HashMap<>();
     for (NodeId name : quorum) {
       Topology.Node member = topology.getNode(name);
       Topology.Node other = membersBySite.putIfAbsent(member.site(), member);
       if (other != null) {
         throw new MalformedException(
-            "%s and %s are both in site '%s', whose loss would take two %s of zone %d"
-                .formatted(
-                    other.getProcessName(), member.getProcessName(), member.site(), kind, zone));
+            "%s and %s are both in site '%s', whose loss would take two %s"
+                .formatted(other.getProcessName(), member.getProcessName(), member.site(), kind));
       }
     }
   }

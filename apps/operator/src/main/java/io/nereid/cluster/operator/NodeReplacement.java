@@ -27,8 +27,9 @@ public final class NodeReplacement {
    */
   public static List<NodeId> listUnreadyPeers(
       Topology topology, NetworkHealth health, String process) {
-    if (topology.listHostedNodes(process).contains(NodeId.LEDGER)) {
-      throw new ClusterException("node is ledger, which cannot be replaced");
+    if (topology.listHostedNodes(process).contains(NodeId.LEDGER) && !topology.hasLedgerCopies()) {
+      throw new ClusterException(
+          "node is ledger, which cannot be replaced without copies; see 'operator add-ledger-copies'");
     }
     return RollingRestart.listPeerProblems(topology, health, process).stream()
         .filter(NodeReplacement::preventsCopy)

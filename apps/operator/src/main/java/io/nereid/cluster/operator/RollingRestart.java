@@ -22,8 +22,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restarts processes one at a time, and never one that a zone needs. It keeps no record of an
- * interrupted run, since a host's files or release may have changed after it. Calls block.
+ * Restarts processes one at a time, and never one that a zone or the ledger needs. It keeps no
+ * record of an interrupted run, since a host's files or release may have changed after it. Calls
+ * block.
  */
 public final class RollingRestart {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
@@ -52,6 +53,10 @@ public final class RollingRestart {
   /** Returns the problems of the nodes that payments rely on while {@code process} is down. */
   public static List<Problem> listBlockers(
       Topology topology, NetworkHealth health, String process) {
+    if (health.nodes().stream()
+        .anyMatch(it -> it.isSingleLedger() && it.name().toString().equals(process))) {
+      return List.of(); // Copies that were added to it become ready only after this restart.
+    }
     return Stream.concat(
             listPeerProblems(topology, health, process).stream(),
             listLedgerBlockers(topology, health, process).stream())
@@ -70,9 +75,14 @@ public final class RollingRestart {
             .anyMatch(node -> node.role() == NodeId.Role.WATCHTOWER && !failing.contains(node));
     boolean isLedgerSilent =
         health.nodes().stream()
-            .anyMatch(node -> node.name().equals(NodeId.LEDGER) && node.report() == null);
-    return hasWorkingWatchtower && isLedgerSilent && !hosted.contains(NodeId.LEDGER)
-        ? health.problems().stream().filter(it -> NodeId.LEDGER.equals(it.node())).toList()
+            .filter(node -> node.name().role() == NodeId.Role.LEDGER)
+            .map(node -> node.report() == null || !(node.isSingleLedger() || node.isLeader()))
+            .reduce(Boolean::logicalAnd)
+            .orElse(false);
+    return hasWorkingWatchtower && isLedgerSilent
+        ? health.problems().stream()
+            .filter(it -> it.node() != null && it.node().role() == NodeId.Role.LEDGER)
+            .toList()
         : List.of();
   }
 
@@ -217,8 +227,11 @@ public final class RollingRestart {
 
   private static ClusterException describeRefusal(String process, List<?> blockers) {
     return new ClusterException(
-        "%s was not stopped, because a zone needs it while these last: %s"
-            .formatted(process, blockers));
+        "%s was not stopped, because %s needs it while these last: %s"
+            .formatted(
+                process,
+                process.startsWith(NodeId.LEDGER.toString()) ? "the ledger" : "a zone",
+                blockers));
   }
 
   private ClusterException describeExpiry(NetworkHealth health, String process) {
@@ -284,6 +297,9 @@ public final class RollingRestart {
           .map(Problem::node)
           .forEach(working::remove);
       return working.equals(List.of(node)) ? gateways : List.of();
+    }
+    if (node.role() == NodeId.Role.LEDGER) {
+      return topology.listNames(NodeId.Role.LEDGER);
     }
     return node.role() == NodeId.Role.ZONE
         ? NodeId.listReplicas(node.zone())

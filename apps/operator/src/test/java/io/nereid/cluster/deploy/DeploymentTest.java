@@ -105,8 +105,8 @@ class DeploymentTest {
   void readsTheExampleAndRejectsAMisspeltField() throws IOException {
     Path example = Path.of("../../deploy/topology.example.json");
     assertThat(Placement.createTopology(NetworkSpec.read(example), SEPARATE_HOSTS).getProcesses())
-        .hasSize(9)
-        .containsKeys("server-2", "gateway-1");
+        .hasSize(11)
+        .containsKeys("ledger-2", "server-2", "gateway-1");
     Path misspelt =
         Files.writeString(
             directory.resolve("topology.json"),
@@ -120,7 +120,7 @@ class DeploymentTest {
       delimiter = '|',
       textBlock =
           """
-          "w2.example.com".*    | $0,          | at line 11, column
+          "w2.example.com".*    | $0,          | at line 15, column
           "name": "example",    | ''           | name: a value is required
           "treasury_balance".*  | ''           | treasury_balance: a value is required
           "name": "example"     | "name": " "  | name is ' ', expected

@@ -20,7 +20,7 @@ final class Specs {
         null,
         null,
         null,
-        parseMachine("ledger"),
+        List.of(parseMachine("ledger")),
         parseMachines(watchtowers),
         Arrays.stream(zones)
             .map(

@@ -45,7 +45,7 @@ final class ConnectivityRules {
     problems.addAll(listRouteProblems(nodes, problems));
     replicasByZone.values().forEach(replicas -> checkGatewayRoutes(replicas, problems));
     boolean isLedgerReady =
-        nodes.stream().anyMatch(node -> node.name().equals(NodeId.LEDGER) && node.isReady());
+        nodes.stream().anyMatch(node -> node.name().role() == NodeId.Role.LEDGER && node.isReady());
     for (NodeStatus node : nodes) {
       node.findStatus(NodeId.Role.GATEWAY, JsonNode.class)
           .ifPresent(status -> checkGateway(node.name(), status, leaders, isLedgerReady, problems));

@@ -57,11 +57,25 @@ public final class HealthProbe {
 
   /** Assesses the whole network. A node that does not answer is a problem, not a failure. */
   public CompletableFuture<NetworkHealth> assessNetwork() {
-    return fetchJson(NodeId.LEDGER, "/v1/ledger/head", LedgerHead.class)
+    return fetchLedgerHead()
         .thenCompose(
             head ->
                 combineAll(topology.listNames().stream().map(this::fetchStatus).toList())
                     .thenCompose(nodes -> assessNodes(head.body, nodes)));
+  }
+
+  /** Completes with the first head of any copy, or without one once all have failed. */
+  private CompletableFuture<Answer<LedgerHead>> fetchLedgerHead() {
+    CompletableFuture<Answer<LedgerHead>> first = new CompletableFuture<>();
+    var answers =
+        topology.listNames(NodeId.Role.LEDGER).stream()
+            .map(
+                copy ->
+                    fetchJson(copy, "/v1/ledger/head", LedgerHead.class)
+                        .thenApply(answer -> answer.body != null && first.complete(answer)))
+            .toList();
+    var _ = combineAll(answers).thenRun(() -> first.complete(new Answer<>(null, null, false)));
+    return first;
   }
 
   public CompletableFuture<NodeStatus> fetchStatus(NodeId node) {

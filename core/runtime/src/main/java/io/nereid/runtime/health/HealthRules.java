@@ -81,7 +81,7 @@ public final class HealthRules {
           .map(it -> new Problem(node.name(), null, it.check(), it.disqualifying(), it.message()))
           .forEach(problems::add);
       node.findStatus(NodeId.Role.LEDGER, LedgerStatus.class)
-          .ifPresent(status -> checkLedger(node.report(), status, problems));
+          .ifPresent(status -> checkLedger(node, status, problems));
       node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class)
           .ifPresent(status -> checkLedgerLag(node.name(), status.ledgerHeight(), head, problems));
       node.findStatus(NodeId.Role.WATCHTOWER, WatchtowerStatus.class)
@@ -94,6 +94,10 @@ public final class HealthRules {
     problems.addAll(listUnexplained(ConnectivityRules.listProblems(nodes), problems));
     checkAgreement(nodes, problems);
     TreeSet<String> warnings = new TreeSet<>(clockWarnings);
+    if (topology.hasLedgerCopies() && nodes.stream().anyMatch(NodeStatus::isSingleLedger)) {
+      warnings.add(
+          "the ledger still runs without its copies; install its directory, and restart it");
+    }
     if (head != null && head.getZoneCount() != topology.getZoneCount()) {
       warnings.add(
           "the ledger has %d zones, and this topology %d; %s"
@@ -272,13 +276,14 @@ public final class HealthRules {
   }
 
   /** Compares two readings of the ledger's own clock, so the caller's may be wrong. */
-  private void checkLedger(@Nullable NodeReport report, LedgerStatus status, List<Problem> out) {
+  private void checkLedger(NodeStatus node, LedgerStatus status, List<Problem> out) {
+    NodeReport report = node.report();
     long ageMillis =
         report == null ? 0 : report.time() - Math.max(status.time(), report.startTime());
     if (ageMillis > maxDelayBlocks * genesis.blockIntervalMillis()) {
       String message =
           "its last block, %d, is %d s old".formatted(status.height(), ageMillis / 1000);
-      out.add(Problem.ofNode(NodeId.LEDGER, "ledger_stalled", message));
+      out.add(Problem.ofNode(node.name(), "ledger_stalled", message));
     }
   }
 

@@ -26,6 +26,11 @@ public record NodeStatus(
     return status != null && isReady() && status.path("leader").asBoolean(false);
   }
 
+  /** Returns true if the node is a ledger that runs without copies. */
+  public boolean isSingleLedger() {
+    return name.role() == NodeId.Role.LEDGER && status != null && !status.has("leader");
+  }
+
   public List<HealthChecks.Failure> listFailures() {
     return report == null ? List.of() : report.failures();
   }

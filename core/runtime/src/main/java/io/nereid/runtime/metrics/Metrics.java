@@ -15,6 +15,12 @@ public interface Metrics {
   /** Registers a gauge, which is sampled on the event loop. */
   void registerGauge(String name, String help, LongSupplier value, String... labels);
 
+  /** Registers a gauge that a scrape includes only while {@code isExported} holds. */
+  default void registerGaugeWhile(
+      BooleanSupplier isExported, String name, String help, LongSupplier value, String... labels) {
+    registerGauge(name, help, value, labels);
+  }
+
   /** Registers a histogram of durations, exported in seconds; the result accepts nanoseconds. */
   LongConsumer registerTimer(String name, String help, String... labels);
 

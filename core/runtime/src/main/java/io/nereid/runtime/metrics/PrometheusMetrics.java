@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -74,7 +75,22 @@ public final class PrometheusMetrics implements Metrics {
 
   @Override
   public void registerGauge(String name, String help, LongSupplier value, String... labels) {
-    register(name, help, "gauge", labels, out -> append(out, name, labels, value.getAsLong()));
+    registerGaugeWhile(() -> true, name, help, value, labels);
+  }
+
+  @Override
+  public void registerGaugeWhile(
+      BooleanSupplier isExported, String name, String help, LongSupplier value, String... labels) {
+    register(
+        name,
+        help,
+        "gauge",
+        labels,
+        out -> {
+          if (isExported.getAsBoolean()) {
+            append(out, name, labels, value.getAsLong());
+          }
+        });
   }
 
   @Override

@@ -36,6 +36,7 @@ public final class NetworkClient {
   private final Hash networkId;
   private final TopologyFollower topology;
   private final RefreshingVerifier verifier;
+  private final ServerGroup ledgerNodes;
   private final ServerGroup ledgerServer;
   private final LedgerHttpClient ledger;
   private final SealMonitor seals;
@@ -53,15 +54,15 @@ public final class NetworkClient {
     this.topology = new TopologyFollower(loop, http, genesis, topology);
     this.keyReadExpiry = Deadline.after(loop, Duration.ZERO);
 
-    ServerGroup ledgerNode =
+    this.ledgerNodes =
         new ServerGroup(
             loop,
             http,
             new ServerSelector("the ledger", this.topology.bind(this::listLedgerUrls), 0));
-    this.ledgerServer = preferGateways(ledgerNode);
+    this.ledgerServer = preferGateways(ledgerNodes);
     this.verifier = new RefreshingVerifier(loop, genesis, this.topology, this::listHeadSources);
     this.networkId = verifier.getCurrent().getRegistry().networkId();
-    this.ledger = new LedgerHttpClient(ledgerServer, ledgerNode, genesis, verifier);
+    this.ledger = new LedgerHttpClient(ledgerServer, ledgerNodes, genesis, verifier);
 
     this.seals = new SealMonitor(loop, ledger, verifier);
   }
@@ -153,6 +154,11 @@ public final class NetworkClient {
   /** Returns the whole pool of watchtowers, any of which serves the audit. */
   public ServerGroup getAllWatchtowers() {
     return createGroup("the watchtowers", getTopology().listNames(NodeId.Role.WATCHTOWER));
+  }
+
+  /** Returns the ledger, or its three copies, without the gateways. */
+  public ServerGroup getLedgerNodes() {
+    return ledgerNodes;
   }
 
   public ServerGroup getServer(NodeId node) {

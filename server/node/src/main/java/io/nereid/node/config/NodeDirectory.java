@@ -267,6 +267,23 @@ public record NodeDirectory(Path path) {
             old.gateway));
   }
 
+  /** Takes the settings that decide a ledger's blocks from {@code source}. */
+  public void copyLedgerSettings(NodeDirectory source) {
+    Settings own = readSettings();
+    Settings other = source.readSettings();
+    JsonFiles.write(
+        getSettingsFile(),
+        new Settings(
+            own.version,
+            own.name,
+            own.bindAddress,
+            own.workerCount,
+            other.zone,
+            own.store,
+            other.fallbackWindow,
+            own.gateway));
+  }
+
   public void writeCredentials(TlsCredentials credentials) {
     SecretFiles.write(
         path.resolve("tls.key"), Pem.encode(credentials.key()).getBytes(StandardCharsets.UTF_8));

@@ -68,7 +68,7 @@ public final class Scenarios {
             ServerFaults.repeatFault(ServerFaults::killGateways, 0, 2)),
         new Definition(
             "lost-site",
-            "Silences each of three sites. Zones resume in 1 s, and p99 is at most doubled after 5 s.",
+            "Silences each of three sites. Zones resume in 1 s, the ledger in 10 s; p99 at most doubles.",
             new LostSite()),
         new Definition(
             "rolling-restart",

@@ -4,7 +4,6 @@ import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ServerGroup;
 import io.nereid.runtime.EventLoop;
-import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -39,7 +38,7 @@ public final class ReferenceClock {
   /** Starts to probe the ledger. Until then, this is the machine's own clock. */
   public void followLedger(NetworkClient network) {
     EventLoop loop = network.getLoop();
-    ServerGroup ledger = network.getServer(NodeId.LEDGER);
+    ServerGroup ledger = network.getLedgerNodes();
     loop.execute(() -> loop.scheduleRepeating(PROBE_PERIOD, () -> probe(loop, ledger)));
   }
 

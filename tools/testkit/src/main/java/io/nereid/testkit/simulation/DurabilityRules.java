@@ -44,7 +44,7 @@ final class DurabilityRules {
       if (copyCount < SyncedWrites.QUORUM) {
         context.reportViolation(
             "P2",
-            "CommitThenSign",
+            "LedgerCommitThenSign",
             "%s signed ledger block %d when %d copies had synced it"
                 .formatted(copy, head.getHeight(), copyCount));
       }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Deliberate defects. They exist only as patches to the compiled servers, inside one test. */
 enum Defect {
   SIGNING_BEFORE_COMMIT,
+  LEDGER_COPIES_RUN_ALONE,
   RELEASING_BEFORE_QUORUM,
   REPLICA_ACKNOWLEDGING_BEFORE_SYNC,
   WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC,
@@ -57,6 +58,10 @@ enum Defect {
                   "applySlice",
                   "getCommitIndex",
                   redirectTo("getLastIndex")));
+      case LEDGER_COPIES_RUN_ALONE ->
+          List.of(
+              new CodePatch(
+                  "io.nereid.ledger.LedgerNode", "start", "hasLedgerCopies", returnValue(false)));
       case RELEASING_BEFORE_QUORUM ->
           List.of(
               new CodePatch(

@@ -25,6 +25,8 @@ class DefectTest {
   @ParameterizedTest
   @CsvSource({
     "SIGNING_BEFORE_COMMIT,                CommitThenSign,    3",
+    "SIGNING_BEFORE_COMMIT,                LedgerCommitThenSign, 3",
+    "LEDGER_COPIES_RUN_ALONE,              OneLedgerBlockPerHeight, 3",
     "RELEASING_BEFORE_QUORUM,              StoreThenRelease,  3",
     "REPLICA_ACKNOWLEDGING_BEFORE_SYNC,    CommitThenSign,    3",
     "WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC, StoreThenRelease,  3",

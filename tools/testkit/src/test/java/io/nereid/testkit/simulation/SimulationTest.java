@@ -44,6 +44,8 @@ class SimulationTest {
             "overload.pages_refused",
             "zone.rules_upgrades",
             "ledger.fallbacks",
+            "ledger.blocks_fetched",
+            "ledger.reloads",
             "claim.challenge",
             "claim.lastbooks",
             "claim.withdrawal",

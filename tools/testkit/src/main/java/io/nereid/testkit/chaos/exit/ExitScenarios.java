@@ -26,6 +26,10 @@ public final class ExitScenarios {
             "mass-exit with one watchtower lost and another restarted.",
             new ImpairedMassExit.LostWatchtower(options)),
         new Definition(
+            "ledger-failover",
+            "Destroys the ledger's leader with its disk, also amid a mass-exit. Blocks resume in 10 s.",
+            new LedgerFailover(options)),
+        new Definition(
             "wallet-exit",
             "Destroys a zone and its watchtowers. Wallets exit from their own files.",
             new WalletExit(options)),

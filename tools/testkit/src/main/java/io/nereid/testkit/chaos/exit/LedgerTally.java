@@ -8,7 +8,6 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.ScenarioFailure;
 import io.nereid.testkit.chaos.Waits;
@@ -166,7 +165,7 @@ final class LedgerTally {
   CursorView readCursors(int zone) {
     String path = "/v1/zones/" + zone + "/cursors";
     return run.getClients()
-        .call(it -> it.getServer(NodeId.LEDGER).getJson(path, Map.of(), CursorView.class, TIMEOUT));
+        .call(it -> it.getLedgerNodes().getJson(path, Map.of(), CursorView.class, TIMEOUT));
   }
 
   private void countEvent(LedgerEvent event) {

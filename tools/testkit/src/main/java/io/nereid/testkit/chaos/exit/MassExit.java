@@ -103,6 +103,10 @@ class MassExit extends CrowdScenario {
   /** Runs once the owners have their evidence, before the first exit. */
   void impairWatchtowers(ChaosRun run) {}
 
+  void submitExits(ChaosRun run, LedgerTally ledger, List<Claim> claims) {
+    new Owners(run).fileClaims(claims);
+  }
+
   /** Returns false if only the attestations can correct the stale exits in time. */
   boolean challengesBeforeSeal() {
     return true;
@@ -129,7 +133,7 @@ class MassExit extends CrowdScenario {
     run.printProgress(
         "Filing " + claims.size() + " exits, " + staleChannels.size() + " of them stale");
     long start = System.nanoTime();
-    new Owners(run).fileClaims(claims);
+    submitExits(run, ledger, claims);
     run.recordMeasurement("intake_ms", Waits.measureMillis(start));
     ledger.waitUntil(
         "every exit and challenge on the ledger",

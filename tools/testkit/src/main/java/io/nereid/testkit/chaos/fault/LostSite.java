@@ -6,16 +6,18 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.LedgerFailovers;
 import io.nereid.testkit.chaos.Waits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
  * Each of three sites goes silent in turn, and returns. Its processes are paused, so that no peer
- * or client sees a connection close. A process is in the site of its index modulo 3, and the ledger
- * in site 0.
+ * or client sees a connection close. A process is in the site of its index modulo 3, except that
+ * the ledger's leader is always in the lost site.
  */
 public final class LostSite extends RepeatedFault {
   private static final int SITE_COUNT = 3;
@@ -29,6 +31,7 @@ public final class LostSite extends RepeatedFault {
   @Override
   public ClusterOptions configureCluster(ClusterOptions options, Path directory) {
     return ServerFaults.addProcesses(options, SITE_COUNT, SITE_COUNT)
+        .withLedgerCopies()
         .withWatchtowers(SITE_COUNT * Math.ceilDiv(options.watchtowerCount(), SITE_COUNT));
   }
 
@@ -42,14 +45,25 @@ public final class LostSite extends RepeatedFault {
     LocalCluster cluster = run.getCluster();
     int site = round.variant() % SITE_COUNT;
     Topology topology = cluster.getClientConfig().topology();
-    List<NodeId> processes =
-        cluster.listProcesses().stream().filter(node -> getSite(topology, node) == site).toList();
     long usualP99 = LoadPhases.measureLatency(run, "p99_before_ms");
+    NodeId ledgerLeader = LedgerFailovers.waitForLeader(run);
+    List<NodeId> processes =
+        cluster.listProcesses().stream()
+            .filter(
+                node ->
+                    node.role() == NodeId.Role.LEDGER
+                        ? node.equals(ledgerLeader)
+                        : getSite(topology, node) == site)
+            .toList();
     try (var _ = run.beginFault("lose-site", processes)) {
       processes.parallelStream().forEach(cluster::pause);
       long lossTime = System.nanoTime();
+      CompletableFuture<Void> ledgerFailover =
+          CompletableFuture.runAsync(
+              () -> LedgerFailovers.checkFailover(run, ledgerLeader, lossTime));
       measureElections(run, site, lossTime);
       checkFailover(run, lossTime);
+      ledgerFailover.join();
       long streamedCount = run.getClients().getStreamedCount();
       Waits.sleep(
           SETTLING_TIME.minusMillis(

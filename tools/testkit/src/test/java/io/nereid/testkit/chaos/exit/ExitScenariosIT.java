@@ -31,6 +31,11 @@ class ExitScenariosIT {
       List.of(
           new Case("exit-race", 3, 75, List.of("exits_paid_exactly", "races_in_sealed_zone")),
           new Case("mass-exit", 3, 60, List.of("exits_paid_exactly", "challenges", "deliveries")),
+          new Case(
+              "ledger-failover",
+              2,
+              100,
+              List.of("exits_paid_exactly", "refiled_exits", "longest_ledger_failover_ms")),
           new Case("lost-group", 7, 150, List.of("rebuild_ms", "exits_paid_exactly")),
           new Case("archive-outage", 2, 150, List.of("exits_paid_exactly")),
           new Case("wallet-exit", 2, 50, List.of("exits_paid_exactly")),
