@@ -77,6 +77,7 @@ sealed interface Message {
    * @param agreesWithOtherPeer whether its state equals that of the third replica
    * @param serviceNanos see {@link ServiceTimes}
    * @param slowNanos the service time for which it recently gave up the leadership, or 0
+   * @param leaderCount the groups that the sender's server leads
    */
   @Variant(14)
   record Status(
@@ -85,7 +86,8 @@ sealed interface Message {
       List<Sample> samples,
       boolean agreesWithOtherPeer,
       long serviceNanos,
-      long slowNanos)
+      long slowNanos,
+      int leaderCount)
       implements Message {}
 
   /** The sender is shutting down, so a leader must not hand over to it. */

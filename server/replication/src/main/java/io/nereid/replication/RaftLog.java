@@ -381,8 +381,9 @@ public final class RaftLog implements ReplicatedLog {
       return;
     }
     List<NodeId> fasterFollowers =
-        serviceTimes.selectSuccessors(
-            peers.stream().filter(peer -> current.isReady(peer, readiness)).toList());
+        serviceTimes.takeSuccessors(
+            peers.stream().filter(peer -> current.isReady(peer, readiness)).toList(),
+            preferredLeader == null);
     if (current.isDiskLagging()) {
       transferLeadership(() -> {});
     } else if (!fasterFollowers.isEmpty()) {
@@ -391,9 +392,12 @@ public final class RaftLog implements ReplicatedLog {
           localNode,
           Duration.ofNanos(serviceTimes.getReportedNanos()).toMillis(),
           fasterFollowers);
-      serviceTimes.startBackoff();
+
       transferLeadership(fasterFollowers, () -> {});
-    } else if (preferredLeader != null && current.isStable(preferredLeader, readiness)) {
+    } else if (preferredLeader != null
+        && (current.isStable(preferredLeader, readiness)
+            || (serviceTimes.hasSurplusAtStart()
+                && current.listReadyFollowers(readiness).contains(preferredLeader)))) {
       transferLeadership(List.of(preferredLeader), () -> {});
     }
   }
@@ -416,7 +420,8 @@ public final class RaftLog implements ReplicatedLog {
                 samples,
                 comparison.agreesWithOtherPeer(peer),
                 serviceTimes.getServerNanos(),
-                serviceTimes.getSlowNanos()));
+                serviceTimes.getSlowNanos(),
+                serviceTimes.countServerLeaders()));
       }
     }
   }
@@ -519,6 +524,7 @@ public final class RaftLog implements ReplicatedLog {
       LOG.info("{} leads in term {}", localNode, store.getTerm());
       leadership = new Leadership(peers, store, raft, sessions, leaderTimeout, this::advance);
       applier.setLeadership(leadership);
+      serviceTimes.setLeading(true);
       if (!transferCallbacks.isEmpty()) {
         leadership.setSuccessors(peers);
       }
@@ -552,6 +558,7 @@ public final class RaftLog implements ReplicatedLog {
     if (leadership != null) {
       leadership.stop();
       leadership = null;
+      serviceTimes.setLeading(false);
       applier.setLeadership(null);
     }
   }

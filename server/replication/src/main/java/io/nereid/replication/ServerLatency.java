@@ -1,15 +1,37 @@
 package io.nereid.replication;
 
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The service times of the replicas in one process. Leading is slower than following, so servers
- * are compared by their slowest replica. Thread-safe.
+ * What the replicas in one process know about their server. Leading is slower than following, so
+ * servers are compared by their slowest replica. Thread-safe.
  */
 public final class ServerLatency {
+  /**
+   * The peers' reports show one handover before the next starts, so groups do not move as a herd.
+   */
+  private static final long HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final Map<NodeId, Long> nanosByReplica = new ConcurrentHashMap<>();
+  private final Set<NodeId> leaders = ConcurrentHashMap.newKeySet();
+  private final LongSupplier cpuNanosPerCore;
+  private @Nullable Long lastHandoverNanos;
+
+  /** For a process whose CPU time is unknown. */
+  public ServerLatency() {
+    this(() -> 0);
+  }
+
+  /** {@code cpuNanosPerCore} is the process's CPU time, divided by the number of its cores. */
+  public ServerLatency(LongSupplier cpuNanosPerCore) {
+    this.cpuNanosPerCore = cpuNanosPerCore;
+  }
 
   void recordServiceTime(NodeId replica, long nanos) {
     nanosByReplica.put(replica, nanos);
@@ -17,5 +39,30 @@ public final class ServerLatency {
 
   long getMaxNanos() {
     return nanosByReplica.values().stream().reduce(0L, Math::max);
+  }
+
+  long getCpuNanosPerCore() {
+    return cpuNanosPerCore.getAsLong();
+  }
+
+  void setLeading(NodeId replica, boolean isLeading) {
+    if (isLeading) {
+      leaders.add(replica);
+    } else {
+      leaders.remove(replica);
+    }
+  }
+
+  int countLeaders() {
+    return leaders.size();
+  }
+
+  /** Returns false if a leader of this server has just left it for being slow. */
+  synchronized boolean tryStartHandover(long nowNanos) {
+    if (lastHandoverNanos != null && nowNanos - lastHandoverNanos < HANDOVER_INTERVAL_NANOS) {
+      return false;
+    }
+    lastHandoverNanos = nowNanos;
+    return true;
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 
 /**
@@ -41,8 +42,10 @@ final class ServiceTimes {
   private LongSummaryStatistics latenessNanos = new LongSummaryStatistics();
   private long windowStartNanos;
   private long windowStartCpuNanos;
+  private long windowStartProcessNanos;
   private long serviceNanos;
   private int score;
+  private int slowWindowCount;
 
   // A starved machine may look healthy as a follower, so it reports its time as a leader for a
   // while.
@@ -57,6 +60,7 @@ final class ServiceTimes {
     startNanos = loop.nanoTime();
     windowStartNanos = startNanos;
     windowStartCpuNanos = loop.getCpuNanos();
+    windowStartProcessNanos = server.getCpuNanosPerCore();
     backoffEndNanos = windowStartNanos;
   }
 
@@ -87,9 +91,42 @@ final class ServiceTimes {
     return Math.max(getServerNanos(), getSlowNanos());
   }
 
-  /** Returns those of {@code followers} that should take over because this replica stays slow. */
-  List<NodeId> selectSuccessors(List<NodeId> followers) {
-    return score == SLOW_SCORE ? listFasterPeers(followers) : List.of();
+  /**
+   * Returns those of {@code followers} that should take over now because this replica stays slow,
+   * and then starts its backoff. Of a server's leaders, those that belong elsewhere leave first.
+   */
+  List<NodeId> takeSuccessors(List<NodeId> followers, boolean isPreferred) {
+    boolean awaitsOthers =
+        isPreferred && server.countLeaders() > 1 && slowWindowCount < 2 * SLOW_SCORE;
+    List<NodeId> faster =
+        score == SLOW_SCORE && !awaitsOthers ? listFasterPeers(followers) : List.of();
+    if (faster.isEmpty() || !server.tryStartHandover(loop.nanoTime())) {
+      return List.of();
+    }
+    startBackoff();
+    int fewestLeaders = faster.stream().mapToInt(this::getLeaderCount).min().orElseThrow();
+    return faster.stream().filter(peer -> getLeaderCount(peer) == fewestLeaders).toList();
+  }
+
+  void setLeading(boolean isLeading) {
+    server.setLeading(localNode, isLeading);
+  }
+
+  int countServerLeaders() {
+    return server.countLeaders();
+  }
+
+  /** Returns whether this server, which has just started, won the elections of several groups. */
+  boolean hasSurplusAtStart() {
+    return server.countLeaders() > 1 && !isWarm();
+  }
+
+  private boolean isWarm() {
+    return loop.nanoTime() - startNanos >= WARM_UP.toNanos();
+  }
+
+  private int getLeaderCount(NodeId peer) {
+    return Objects.requireNonNull(reports.get(peer)).leaderCount();
   }
 
   boolean isPeerSlow(NodeId peer) {
@@ -102,7 +139,7 @@ final class ServiceTimes {
   }
 
   /** Records a handover for slowness. The backoff grows if the last one ended within an hour. */
-  void startBackoff() {
+  private void startBackoff() {
     score = 0;
     if (!isBackingOff()) {
       long priorNanos = loop.nanoTime() - backoffEndNanos < MAX_BACKOFF_NANOS ? backoffNanos : 0;
@@ -120,11 +157,15 @@ final class ServiceTimes {
     long cpuNanos = loop.getCpuNanos();
     serviceNanos = (long) Math.max(syncNanos.getAverage(), latenessNanos.getAverage());
     server.recordServiceTime(localNode, serviceNanos);
-    // A loop that gets most of a core is slow from its load, which would follow the leadership.
-    boolean isBusy = cpuNanos - windowStartCpuNanos > (now - windowStartNanos) / 2;
-    boolean isWarm = now - startNanos >= WARM_UP.toNanos();
-    boolean isSlow = isWarm && !isBusy && !listFasterPeers(reports.keySet()).isEmpty();
+    long processNanos = server.getCpuNanosPerCore();
+    // A loop that gets most of a core, or a process that gets most of its cores, is slow from its
+    // load, which would follow the leadership.
+    long busyNanos =
+        Math.max(cpuNanos - windowStartCpuNanos, processNanos - windowStartProcessNanos);
+    boolean isBusy = busyNanos > (now - windowStartNanos) / 2;
+    boolean isSlow = isWarm() && !isBusy && !listFasterPeers(reports.keySet()).isEmpty();
     score = Math.clamp(score + (isSlow ? 1L : -1L), 0, SLOW_SCORE);
+    slowWindowCount = score == 0 ? 0 : slowWindowCount + 1;
     if (isSlow && !isBackingOff()) {
       lastSlowServiceNanos = serviceNanos;
     }
@@ -132,6 +173,7 @@ final class ServiceTimes {
     latenessNanos = new LongSummaryStatistics();
     windowStartNanos = now;
     windowStartCpuNanos = cpuNanos;
+    windowStartProcessNanos = processNanos;
   }
 
   /**
@@ -145,12 +187,15 @@ final class ServiceTimes {
         : faster;
   }
 
+  /** Each group that a peer leads beyond one raises the bar, since it would be slower with more. */
   private List<NodeId> filterFaster(Collection<NodeId> peers, ToLongFunction<Message.Status> time) {
     return peers.stream()
         .filter(
             peer ->
                 reports.containsKey(peer)
-                    && isMuchSlower(serviceNanos, time.applyAsLong(reports.get(peer))))
+                    && isMuchSlower(
+                        serviceNanos / Math.max(1, getLeaderCount(peer)),
+                        time.applyAsLong(reports.get(peer))))
         .toList();
   }
 

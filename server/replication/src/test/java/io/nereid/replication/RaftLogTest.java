@@ -404,6 +404,59 @@ class RaftLogTest extends RunningGroupFixture {
     assertThat(getMetric(leader, "term")).isEqualTo(term);
   }
 
+  @Test
+  void keepsALeaderWhoseProcessIsSlowFromItsOwnLoad() {
+    preferCurrentLeader();
+    group.isSaturated = true;
+    starveLeader(10_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    group.isSaturated = false;
+    starveLeader(4_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void movesOffASlowLeaderToTheServerThatLeadsFewerGroups() {
+    for (Host busy : List.of(follower, otherFollower)) {
+      Host idle = busy == follower ? otherFollower : follower;
+      preferCurrentLeader();
+      setOtherLeader(busy, true);
+      setOtherLeader(idle, false);
+      runMillis(2_000);
+      starveLeader(4_000);
+      assertThat(group.waitForLeader()).isSameAs(idle);
+      runMillis(100_000);
+    }
+  }
+
+  @Test
+  void aPreferredLeaderLetsItsServersOtherLeaderLeaveFirst() {
+    preferCurrentLeader();
+    setOtherLeader(leader, true);
+    starveLeader(4_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    starveLeader(3_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
+  }
+
+  @Test
+  void aServerThatWinsSeveralElectionsAtItsStartHandsOverWithinSeconds() {
+    group.readyToLead = true;
+    group.getReplica(leader).log.setPreferredLeader(follower.getNodeId());
+    runMillis(5_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    setOtherLeader(leader, true);
+    runMillis(500);
+    assertThat(group.waitForLeader()).isSameAs(follower);
+  }
+
+  private void setOtherLeader(Host host, boolean isLeading) {
+    group.servers.get(host.getNodeId().index()).setLeading(NodeId.ofReplica(1, 0), isLeading);
+  }
+
   private void waitForWarmUp() {
     group.simulation.runFor(ServiceTimes.WARM_UP);
   }

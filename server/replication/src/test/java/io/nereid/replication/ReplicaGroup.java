@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Three simulated replicas whose state is a hash chain, and the safety checks on what they do. */
 final class ReplicaGroup {
@@ -33,6 +34,14 @@ final class ReplicaGroup {
 
   private final Replica[] replicas = new Replica[NodeId.REPLICAS_PER_ZONE];
   private final SnapshotPolicy policy;
+
+  /** By replica. A test can add other groups' leaders to them. */
+  final List<ServerLatency> servers =
+      Stream.generate(() -> new ServerLatency(this::getCpuNanosPerCore)).limit(3).toList();
+
+  /** Whether every process uses all its cores. */
+  boolean isSaturated;
+
   private long proposalCount;
   int commandBytes = 16;
   int snapshotPaddingBytes;
@@ -61,6 +70,10 @@ final class ReplicaGroup {
 
   void startReplica(Environment env, int generation) {
     replicas[env.network().getLocalNode().index()] = new Replica(env, generation);
+  }
+
+  private long getCpuNanosPerCore() {
+    return isSaturated ? simulation.getElapsedTime().toNanos() : 0;
   }
 
   Replica getReplica(Host host) {
@@ -141,7 +154,7 @@ final class ReplicaGroup {
               new LogId(networkId, "generation-" + generation),
               this,
               policy,
-              new ServerLatency());
+              servers.get(env.network().getLocalNode().index()));
       scheduleProposal(env.loop());
       env.loop()
           .scheduleRepeating(
