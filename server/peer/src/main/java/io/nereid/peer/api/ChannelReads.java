@@ -43,18 +43,26 @@ public final class ChannelReads {
 
   /** Adds the operations that read a channel's evidence, states and credits. */
   public ChannelReads(EventLoop loop, Service service, Hash networkId, ChannelHistory history) {
-    this(loop, service, networkId, history, Relay.DIRECT);
+    this(loop, service, networkId, history, Relay.DIRECT, new ReadAuthorizer(loop));
   }
 
-  /** {@code history} and the handlers belong to the loop that {@code relay} leads to. */
+  /**
+   * {@code history} and the handlers belong to the loop that {@code relay} leads to. A group's
+   * zones share {@code authorizer}, which makes its batches larger.
+   */
   public ChannelReads(
-      EventLoop loop, Service service, Hash networkId, ChannelHistory history, Relay relay) {
+      EventLoop loop,
+      Service service,
+      Hash networkId,
+      ChannelHistory history,
+      Relay relay,
+      ReadAuthorizer authorizer) {
     this.relay = relay;
     this.loop = loop;
     this.service = service;
     this.networkId = networkId;
     this.history = history;
-    this.authorizer = new ReadAuthorizer(loop);
+    this.authorizer = authorizer;
     addHistoryRead(
         HistoryOperations.READ_EVIDENCE,
         read -> read,

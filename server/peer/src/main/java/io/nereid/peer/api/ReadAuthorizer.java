@@ -3,54 +3,63 @@ package io.nereid.peer.api;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks read tokens off the event loop. One verification runs at a time, so reads never take more
- * than one worker from payments. Under load they wait for a batch, which costs a third as much for
- * each token. Owned by the event loop.
+ * Checks read tokens off the event loop. They take at most half of the workers, and leave the other
+ * cores to payments. Under load they wait for a batch, which costs a third as much for each token.
+ * Owned by the event loop.
  */
-final class ReadAuthorizer {
-  private static final int MAX_CACHED_TOKENS = 16_384;
+public final class ReadAuthorizer {
+  private static final int MAX_CACHED_TOKENS = 65_536;
+  private static final int HASH_WORDS = Hash.BYTES / Long.BYTES;
+  private static final Codec<ReadAuthorization> CODEC = Codec.of(ReadAuthorization.class);
 
   /** A verification starts this long after the last one, or once it has a full batch. */
   private static final long INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int FULL_BATCH_SIZE = 32;
 
-  private record Check(List<ReadAuthorization> tokens, Reply<Boolean> reply) {}
+  private record Check(
+      List<ReadAuthorization> tokens, @Nullable Hash cacheKey, Reply<Boolean> reply) {}
 
   private final EventLoop loop;
 
-  private final Set<ReadAuthorization> verifiedTokens = new HashSet<>();
+  /** A direct-mapped cache of the hashes of valid tokens, which holds nothing for the collector. */
+  private final long[] verifiedWords = new long[MAX_CACHED_TOKENS * HASH_WORDS];
+
   private List<Check> queue = new ArrayList<>();
-  private boolean verifying;
+  private int runningCount;
   private boolean isTimerSet;
   private long nextStartNanos;
 
-  ReadAuthorizer(EventLoop loop) {
+  public ReadAuthorizer(EventLoop loop) {
     this.loop = loop;
     nextStartNanos = loop.nanoTime();
   }
 
   /** Succeeds if every signature in {@code tokens} is valid. The caller bounds the open checks. */
   void verify(List<ReadAuthorization> tokens, Reply<Boolean> reply) {
-    if (verifiedTokens.containsAll(tokens)) {
+    Hash cacheKey =
+        tokens.size() == 1 ? Domain.hashUntagged(out -> CODEC.write(out, tokens.getFirst())) : null;
+    if (cacheKey != null && isCached(cacheKey)) {
       reply.succeed(true);
       return;
     }
-    queue.add(new Check(tokens, reply));
+    queue.add(new Check(tokens, cacheKey, reply));
     verifyQueued();
   }
 
   private void verifyQueued() {
-    if (verifying || queue.isEmpty()) {
+    if (runningCount >= Math.max(1, loop.getWorkerCount() / 2) || queue.isEmpty()) {
       return;
     }
     long delayNanos = nextStartNanos - loop.nanoTime();
@@ -69,13 +78,13 @@ final class ReadAuthorizer {
     nextStartNanos = loop.nanoTime() + INTERVAL_NANOS;
     List<Check> checks = queue;
     queue = new ArrayList<>();
-    verifying = true;
+    runningCount++;
     loop.compute(
         () ->
             SignatureBatch.verifyGroups(
                 checks, (check, batch) -> check.tokens.forEach(token -> token.addTo(batch))),
         valid -> {
-          verifying = false;
+          runningCount--;
           for (int i = 0; i < valid.length; i++) {
             complete(checks.get(i), valid[i]);
           }
@@ -91,12 +100,31 @@ final class ReadAuthorizer {
               "the token is not signed by the channel's owner or delegate"));
       return;
     }
-    if (check.tokens.size() == 1) {
-      if (verifiedTokens.size() >= MAX_CACHED_TOKENS) {
-        verifiedTokens.clear();
-      }
-      verifiedTokens.add(check.tokens.getFirst());
+    if (check.cacheKey != null) {
+      addToCache(check.cacheKey);
     }
     check.reply.succeed(true);
+  }
+
+  private boolean isCached(Hash key) {
+    int offset = computeOffset(key);
+    return key.equals(
+        new Hash(
+            verifiedWords[offset],
+            verifiedWords[offset + 1],
+            verifiedWords[offset + 2],
+            verifiedWords[offset + 3]));
+  }
+
+  private void addToCache(Hash key) {
+    int offset = computeOffset(key);
+    verifiedWords[offset] = key.word0();
+    verifiedWords[offset + 1] = key.word1();
+    verifiedWords[offset + 2] = key.word2();
+    verifiedWords[offset + 3] = key.word3();
+  }
+
+  private static int computeOffset(Hash key) {
+    return Math.floorMod(key.word0(), MAX_CACHED_TOKENS) * HASH_WORDS;
   }
 }

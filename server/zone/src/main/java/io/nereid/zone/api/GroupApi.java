@@ -1,5 +1,6 @@
 package io.nereid.zone.api;
 
+import io.nereid.peer.api.ReadAuthorizer;
 import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.Outcome;
@@ -71,6 +72,7 @@ public final class GroupApi implements Clients {
   private final Hash networkId;
   private final ReplicaRelay relay;
   private final GatewaySessions sessions;
+  private final ReadAuthorizer authorizer;
   private final Map<Integer, Term> terms = new TreeMap<>();
   private Cancellable timer = () -> {};
 
@@ -81,6 +83,7 @@ public final class GroupApi implements Clients {
     networkId = genesis.computeNetworkId();
     relay = new ReplicaRelay(replica, env);
     sessions = new GatewaySessions(env, topology);
+    authorizer = new ReadAuthorizer(env.loop());
     env.router().setFallback((exchange, _) -> relay.forwardExchange(exchange));
   }
 
@@ -93,7 +96,7 @@ public final class GroupApi implements Clients {
             : env.router().createChild(Topology.getPathPrefix(zone));
     LeaderCalls calls = new LeaderCalls(context, currentReplica);
     new ZoneApi(context, env.loop(), relay, calls, () -> sessions.findFeed(zone))
-        .addRoutes(router, sessions.getEndpoint().createService(zone, router));
+        .addRoutes(router, sessions.getEndpoint().createService(zone, router), authorizer);
     new StatusApi(context, currentReplica).addRoutes();
   }
 

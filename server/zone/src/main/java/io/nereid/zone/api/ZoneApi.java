@@ -9,6 +9,7 @@ import io.nereid.peer.api.HistoryOperations;
 import io.nereid.peer.api.JsonReply;
 import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.api.ReadAuthorizer;
 import io.nereid.peer.api.Relay;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.SearchRead;
@@ -62,7 +63,7 @@ final class ZoneApi {
     streams = new ChainStream.Context(loop, KEEP_ALIVE_INTERVAL);
   }
 
-  void addRoutes(Router router, Service service) {
+  void addRoutes(Router router, Service service, ReadAuthorizer authorizer) {
     router.addRoute("POST", BatchResponse.PATH, (exchange, _) -> submitBatch(exchange));
     service.addEncoded(ZoneOperations.SUBMIT, this::submit);
     service.add(
@@ -76,7 +77,8 @@ final class ZoneApi {
                 }));
     LedgerHeadRoute.add(service, context.ledger(), relay);
     ChannelReads reads =
-        new ChannelReads(loop, service, context.genesis().computeNetworkId(), leader, relay);
+        new ChannelReads(
+            loop, service, context.genesis().computeNetworkId(), leader, relay, authorizer);
     addReads(reads);
     service.addEncoded(
         ZoneOperations.READ_TITLE_LIST,

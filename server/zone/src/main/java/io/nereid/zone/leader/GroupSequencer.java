@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Inputs are verified while their round is still open, and while earlier rounds commit and are
  * stored. Owned by the event loop.
  *
- * <p>A round starts once there is input and the last one is two commit latencies old, within
+ * <p>A round starts once there is input and the last one is 1.5 commit latencies old, within
  * bounds, or a zone has a full batch. That is the whole pacing rule: where commits are slow, fewer
- * messages and syncs shorten the tail by more than the wait adds (journal/groups.md).
+ * messages and syncs shorten the tail by more than the wait adds (journal/client-loop.md).
  */
 final class GroupSequencer {
   private enum Phase {
@@ -137,7 +137,8 @@ final class GroupSequencer {
     phase = Phase.CLOSED;
     calls.resume();
     nextStartNanos =
-        loop.nanoTime() + Math.clamp(2 * meanCommitNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+        loop.nanoTime()
+            + Math.clamp(meanCommitNanos * 3 / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     List<Sequencer> readyZones = zones.stream().filter(Sequencer::isReady).toList();
     readyZones.forEach(zone -> zone.closeRound(verifier));
     verifier.verify(() -> proposeRound(readyZones));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,20 @@ final class Verifier {
     }
   }
 
-  private record HeaderId(PublicKey key, SignedHeader signed) {}
+  private record HeaderId(PublicKey key, SignedHeader signed) {
+    /** The derived one would read the whole header. */
+    @Override
+    public int hashCode() {
+      return signed.header().entriesRoot().hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof HeaderId that
+          && key.equals(that.key)
+          && Objects.equals(signed, that.signed);
+    }
+  }
 
   private final EventLoop loop;
   private final LinkedHashMap<HeaderId, Check> headerChecks = new LinkedHashMap<>();

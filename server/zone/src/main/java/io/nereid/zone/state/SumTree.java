@@ -37,6 +37,10 @@ final class SumTree {
   private int leafCount;
   private int committedLeafCount;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchLevel}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedSum;
+
   /** Sets the number of leaves, which never falls. */
   void setLeafCount(int count) {
     leafCount = count;
@@ -51,6 +55,7 @@ final class SumTree {
     int depth = computeDepth(leafCount);
     for (int level = 1; level <= depth && 1 << (depth - level) >= minWidth; level++) {
       BitSet stale = staleNodes.get(level);
+      prefetchLevel(level, stale);
       for (int index = stale.nextSetBit(0); index >= 0; index = stale.nextSetBit(index + 1)) {
         setNode(
             level,
@@ -59,6 +64,29 @@ final class SumTree {
       }
       stale.clear();
     }
+  }
+
+  /** These cache misses overlap, while those between hashes would be paid one by one. */
+  private void prefetchLevel(int level, BitSet stale) {
+    if (level >= levels.size()) {
+      return;
+    }
+    long[] children = levels.get(level - 1);
+    long[] parents = levels.get(level);
+    int endIndex = Math.min(parents.length, children.length / 2) / SLOT_WORDS;
+    long sum = 0;
+    for (int index = stale.nextSetBit(0);
+        index >= 0 && index < endIndex;
+        index = stale.nextSetBit(index + 1)) {
+      int offset = index * SLOT_WORDS;
+      sum +=
+          parents[offset]
+              + parents[offset + NODE_WORDS]
+              + children[2 * offset]
+              + children[2 * offset + SLOT_WORDS]
+              + children[2 * offset + SLOT_WORDS + NODE_WORDS];
+    }
+    prefetchedSum = sum;
   }
 
   /** Commits the tree, whose levels must all be hashed, and returns its root. */
