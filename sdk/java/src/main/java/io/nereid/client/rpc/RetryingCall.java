@@ -158,6 +158,8 @@ final class RetryingCall<T> {
     }
     attemptsByUrl.values().stream()
         .filter(attempt -> attempt.isSilentFor(MIN_REPORTED_SILENCE))
+        // A hedge has had too little time to count against its gateway.
+        .filter(attempt -> attempt.url.equals(silentUrl) || !attemptsByUrl.containsKey(silentUrl))
         .forEach(attempt -> servers.reportTimeout(attempt.url));
     result.completeExceptionally(
         new ApiException(

@@ -72,6 +72,7 @@ final class Exchange implements HttpClient.Listener {
       new FrameReader(FrameReader.Framing.LENGTH_PREFIX, this::verifyFrames);
   private @Nullable ByteArrayOutputStream bufferedBody;
   private Cancellable call = () -> {};
+  private long sendTime;
   private long lastActivityTime;
   private int status;
   private int headerDelayMillis;
@@ -95,7 +96,8 @@ final class Exchange implements HttpClient.Listener {
       transfer.requestCount++;
       transfer.exchange = this;
     }
-    lastActivityTime = loop.nanoTime();
+    sendTime = loop.nanoTime();
+    lastActivityTime = sendTime;
     call = http.send(url, context.format().createRequest(submissions), TIMEOUT, this);
   }
 
@@ -141,7 +143,7 @@ final class Exchange implements HttpClient.Listener {
 
   @Override
   public void onData(byte[] data) {
-    context.gateways().recordInput(url, loop.nanoTime() - lastActivityTime);
+    context.gateways().recordInput(url, loop.nanoTime() - sendTime);
     lastActivityTime = loop.nanoTime();
     try {
       if (bufferedBody == null) {
