@@ -1,5 +1,6 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.runtime.netty.ChainValidator.Server;
 import io.netty.channel.Channel;
 import io.netty.internal.tcnative.CertificateVerifier;
 import io.netty.internal.tcnative.SSL;
@@ -25,8 +26,6 @@ final class BoringSslClientContext implements ClientTlsContext {
 
   /** BoringSSL's callbacks run inside the call that processes this connection's input. */
   private static final FastThreadLocal<Peer> ACTIVE_PEER = new FastThreadLocal<>();
-
-  private record Server(String host, int port) {}
 
   /** The server of one connection. */
   static final class Peer {
@@ -95,7 +94,7 @@ final class BoringSslClientContext implements ClientTlsContext {
   /** Returns the address of a new native connection, which the caller must free. */
   long createConnection(Peer peer) {
     long ssl = SSL.newSSL(address, /* server= */ false);
-    String host = peer.server.host;
+    String host = peer.server.host();
     if (!NetUtil.isValidIpV4Address(host) && !NetUtil.isValidIpV6Address(host)) {
       SSL.setTlsExtHostName(ssl, host);
     }
@@ -128,7 +127,7 @@ final class BoringSslClientContext implements ClientTlsContext {
     public int verify(long ssl, byte[][] chain, String authType) {
       Peer peer = ACTIVE_PEER.get();
       try {
-        validator.validateChain(chain, authType, peer.server.host);
+        validator.validateChain(chain, authType, peer.server);
         return X509_V_OK;
       } catch (CertificateException e) {
         peer.rejection = e;

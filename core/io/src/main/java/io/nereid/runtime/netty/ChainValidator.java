@@ -14,15 +14,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.X509TrustManager;
 
 /**
- * Validates a server's chain for a host once, and afterwards only checks its dates. Every handshake
- * still proves that the server holds the certificate's key. Thread-safe.
+ * Validates a server's chain once, and afterwards only checks its dates. Every handshake still
+ * proves that the server holds the certificate's key. Thread-safe.
  */
 final class ChainValidator {
-  private static final int MAX_HOSTS = 1_024;
+  private static final int MAX_SERVERS = 1_024;
 
   // The kinds of subject alternative name (RFC 5280, section 4.2.1.6).
   private static final int DNS_NAME = 2;
   private static final int IP_ADDRESS = 7;
+
+  /** The processes of one host may have different certificates. */
+  record Server(String host, int port) {}
 
   private static final class ValidChain {
     final byte[][] encodings;
@@ -35,16 +38,18 @@ final class ChainValidator {
   }
 
   private final X509TrustManager trustManager;
-  private final Map<String, ValidChain> chainsByHost = new ConcurrentHashMap<>();
+  private final Map<Server, ValidChain> chainsByServer = new ConcurrentHashMap<>();
 
   /** {@code trustManager}'s answers must not change with time, except through the dates. */
   ChainValidator(X509TrustManager trustManager) {
     this.trustManager = trustManager;
   }
 
-  /** {@code encodings} are the DER certificates that {@code host} sent, its own first. */
-  void validateChain(byte[][] encodings, String authType, String host) throws CertificateException {
-    ValidChain known = chainsByHost.get(host);
+  /** {@code encodings} are the DER certificates that {@code server} sent, its own first. */
+  void validateChain(byte[][] encodings, String authType, Server server)
+      throws CertificateException {
+    String host = server.host;
+    ValidChain known = chainsByServer.get(server);
     if (known != null && Arrays.deepEquals(known.encodings, encodings)) {
       for (X509Certificate certificate : known.certificates) {
         certificate.checkValidity();
@@ -63,10 +68,10 @@ final class ChainValidator {
     if (names == null || names.stream().noneMatch(name -> matchesHost(name, host))) {
       throw new CertificateException("no subject alternative name matches the host " + host);
     }
-    if (chainsByHost.size() >= MAX_HOSTS) {
-      chainsByHost.clear();
+    if (chainsByServer.size() >= MAX_SERVERS) {
+      chainsByServer.clear();
     }
-    chainsByHost.put(host, new ValidChain(encodings, chain));
+    chainsByServer.put(server, new ValidChain(encodings, chain));
   }
 
   /** A wildcard stands for the whole first label (RFC 9525, section 6.3). */

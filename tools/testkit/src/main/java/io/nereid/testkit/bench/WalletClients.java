@@ -36,9 +36,10 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
         IntStream.range(firstMerchant, merchantsEnd).filter(options.shard()::ownsAccount).toArray();
     WalletRecorder recorder =
         benchRecorder.recordWallets(account -> account >= firstMerchant && account < merchantsEnd);
+    double rate = options.workload().computeMeanRate() / options.shard().count();
     Merchants merchants = new Merchants(clock, recorder);
     try {
-      merchants.start(target.config(), engine, accounts);
+      merchants.start(target.config(), engine, accounts, rate);
       merchants.waitUntilConnected(
           count ->
               benchRecorder.onProgress(LoadObserver.Phase.OPENING_STREAMS, count, accounts.length));
@@ -48,11 +49,7 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
     }
     int loopCount =
         Math.clamp(
-            (long)
-                Math.ceil(
-                    options.workload().computeMeanRate()
-                        / options.shard().count()
-                        / VISITS_PER_SECOND_PER_LOOP),
+            (long) Math.ceil(rate / VISITS_PER_SECOND_PER_LOOP),
             1,
             Runtime.getRuntime().availableProcessors());
     return new WalletClients(

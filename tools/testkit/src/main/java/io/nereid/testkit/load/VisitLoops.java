@@ -17,11 +17,11 @@ final class VisitLoops implements AutoCloseable {
   /** One loop, and the source of its visits' connections. */
   record Member(NettyEventLoop thread, SharedLoop loop, Supplier<NettyHttpClient> clientFactory) {}
 
-  private static final double TARGET_UTILIZATION = 0.5;
+  private static final double TARGET_UTILIZATION = 0.6;
   private static final long SAMPLE_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** The estimate of the load rises at once, and falls by this share for each sample. */
-  private static final double DECAY = 0.02;
+  /** The weight of a sample. Following the peaks instead kept half as many loops again in use. */
+  private static final double SMOOTHING = 0.05;
 
   /** A loop that waits for a core is backlogged although its CPU time is low. */
   private static final long MAX_START_WAIT_NANOS = Duration.ofMillis(100).toNanos();
@@ -59,11 +59,11 @@ final class VisitLoops implements AutoCloseable {
     if (now - sampleTime >= SAMPLE_PERIOD_NANOS) {
       long cpuNanos = members.stream().mapToLong(it -> it.thread.getCpuNanos()).sum();
       double sample = (double) (cpuNanos - sampledCpuNanos) / (now - sampleTime);
+      busyLoopCount += SMOOTHING * (sample - busyLoopCount);
       if (members.stream().mapToLong(it -> it.loop.takeMaxIdleWaitNanos()).max().orElse(0)
           > MAX_START_WAIT_NANOS) {
-        sample = Math.max(sample, Math.min(2 * busyLoopCount, members.size() * TARGET_UTILIZATION));
+        busyLoopCount = Math.min(2 * busyLoopCount, members.size() * TARGET_UTILIZATION);
       }
-      busyLoopCount = Math.max(sample, busyLoopCount * (1 - DECAY));
       sampleTime = now;
       sampledCpuNanos = cpuNanos;
     }

@@ -21,7 +21,10 @@ import java.util.function.IntConsumer;
 /** The listening merchants of one generator, in {@link MerchantProcess}es. Thread-safe. */
 public final class Merchants implements AutoCloseable {
   private static final int MAX_STREAMS_PER_PROCESS = 50_000;
-  private static final int SHARED_LOOPS_PER_PROCESS = 2;
+
+  /** Keeps a loop half busy on a slow machine. Idler loops cost more for each credit. */
+  private static final int CREDITS_PER_SECOND_PER_LOOP = 1_500;
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final List<String> JVM_OPTIONS =
       List.of(
@@ -58,21 +61,25 @@ public final class Merchants implements AutoCloseable {
 
   /**
    * Starts the merchants {@code accounts}, of which the busiest come first. The first of each
-   * process has a loop to itself. Reads {@code engine}'s accounts, so it must be idle.
+   * process has a loop to itself. Reads {@code engine}'s accounts, so it must be idle. {@code
+   * creditRate} is the payments a second to all of them.
    */
-  public void start(ClientConfig config, LoadEngine engine, int[] accounts) throws IOException {
+  public void start(ClientConfig config, LoadEngine engine, int[] accounts, double creditRate)
+      throws IOException {
     merchantCount = accounts.length;
     int processCount =
         Math.ceilDiv(
             accounts.length,
             Math.min(MAX_STREAMS_PER_PROCESS, Descriptors.ofProcess().getMaxHttpConnections()));
+    int sharedLoopCount =
+        1 + (int) (creditRate / CREDITS_PER_SECOND_PER_LOOP / Math.max(1, processCount));
     for (int index = 0; index < processCount; index++) {
       List<List<MerchantProcess.Merchant>> merchantsByLoop = new ArrayList<>();
-      for (int loop = 0; loop <= SHARED_LOOPS_PER_PROCESS; loop++) {
+      for (int loop = 0; loop <= sharedLoopCount; loop++) {
         merchantsByLoop.add(new ArrayList<>());
       }
       for (int i = index; i < accounts.length; i += processCount) {
-        int loop = i == index ? 0 : 1 + i / processCount % SHARED_LOOPS_PER_PROCESS;
+        int loop = i == index ? 0 : 1 + i / processCount % sharedLoopCount;
         merchantsByLoop
             .get(loop)
             .add(
