@@ -21,3 +21,43 @@ The load has Zipf senders and merchants, bursts, pipelines, batches, conflicts, 
 | Streams and batches | A final transfer reads as `pending` only with the mark of unknown finality |
 
 To show that the checks can fail, 60 mutations each corrupt one record in one way, some with the cluster's own keys. The expected check reported all 60.
+
+## Schedules
+
+| Schedule | Faults |
+| --- | --- |
+| `sites` | One of three sites is silent, isolated but reached by clients, killed, paused, or returns with old or empty disks; half the time during another partition |
+| `overlapping`, `partitions` | Up to four kills, pauses and partitions at once; up to three pauses and partitions, with five watchtowers. Partitions are two-way, one-way or 25% loss |
+| `disks` | A server, a watchtower or both return with an old or empty disk during a partition |
+| `stalls` | The thread of history's loop is stopped in one to three watchtowers, beside another fault. From seed 2 on, it is sometimes the acceptor's |
+| `seal`, `destroy`, `stalled_destroy` | A triple of servers is cut off until a seal; destroyed; or destroyed while history is stopped. Its channels exit |
+| `halt` | History is stopped for good, and the watchtower must [halt](bug-stale-history-view.md#a-second-review) |
+
+## Results
+
+Each run had 4 cores of a shared 32-core machine, for the cluster and the client together, and 25 to 120 s of load at 60 or 150 payments a second. **Unresolved** is the longest time without a fault in which a transfer had no outcome; P4 allows 30 s.
+
+| Commit | Schedule, seed | Faults | Records | Final payments | Heads read | Stream elements | Audits | Exits paid exactly | Unresolved, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9484a0e2 | `sites`, 1 | 11 | 84,459 | 17,085 | 10,438 | 10,906 | 442 | 38 of 38 | 2.3 | 41 in `incoming-debits` |
+| 9484a0e2 | `destroy`, 1 | 2 | 10,366 | 1,173 | 1,523 | 1,089 | 221 | 75 of 75 | 3.7 | 1 in `incoming-debits` |
+| 9484a0e2 | `stalls`, 1 | 22 | 58,636 | 17,430 | 8,356 | 10,809 | 433 | 37 of 37 | 2.6 | 50 in `incoming-debits` |
+| 9484a0e2 | `overlapping`, 1 | 19 | 67,020 | 17,679 | 9,824 | 10,645 | 450 | 39 of 39 | 3.8 | 29 in `incoming-debits` |
+| 2ed59757 | `disks`, 1 | 6 | 86,058 | 16,750 | 9,487 | 9,823 | 471 | 38 of 38 | 7.9 | None |
+| 2ed59757 | `seal`, 1 | 3 | 110,504 | 8,578 | 8,871 | 4,239 | 323 | 152 of 152 | 5.3 | None |
+| 2ed59757 | `stalls`, 2 | 26 | 49,306 | 16,205 | 8,529 | 11,009 | 443 | 28 of 28 | 3.8 | None |
+| 2ed59757 | `stalled_destroy`, 1 | 2 | 30,292 | 2,546 | 3,384 | 1,693 | 219 | 203 of 203 | 14.7 | None |
+| 2ed59757 | `halt`, 1 | 1 | 24,183 | 7,158 | 4,968 | 4,719 | 318 | 0 of 0 | 0.6 | No halt; see below |
+| 2ed59757 | `sites`, 2 | 10 | 51,841 | 15,978 | 8,308 | 10,549 | 433 | 31 of 31 | 3.3 | None |
+| 2ed59757 | `halt`, 1 | 2 | 24,049 | 7,112 | 4,867 | 4,442 | 305 | 0 of 0 | 2.0 | None |
+| 2ed59757 | `stalls`, 3 | 24 | 47,045 | 15,292 | 8,246 | 9,517 | 458 | 35 of 35 | 1.9 | None |
+| 2ed59757 | `partitions`, 1 | 21 | 54,849 | 17,446 | 9,655 | 11,919 | 445 | 40 of 40 | 4.5 | None |
+
+- **`incoming-debits` omitted signed transfers** in every run before [its fix](bug-stale-history-view.md#a-second-review), and in none after it.
+- **The first `halt` run failed.** The injector stopped the thread at an arbitrary instruction, and the watchtower's log suggests that its acceptor stopped too, as it would behind a safepoint or a lock. No thread dump confirms that.
+  The injector now stops a thread only inside `epoll_wait`, and the same seed halted after 90 s. So the detector cannot end a stall of the whole JVM, and some stalls of the runs before that change may have been such pauses.
+
+## Not checked
+
+Latency, throughput and overload; full blocks; TLS and HTTP/2 to clients; delegates; home zones and the SDKs; key changes and rebuilds; the fallback; clock faults and damaged files; faults longer than 30 s other than `seal` and `halt`.
+A fault excuses every timing check while it lasts.
