@@ -94,7 +94,7 @@ final class FaultInjector {
               .forEach(member -> holdHost(fault, member, member::losePower));
       case PAUSE -> pauseHost(host, zone);
       case DEPOSED_LEADER -> drawLeader(zone).ifPresent(this::deposeLeader);
-      case ISOLATION -> scheduleEnd(fault, host, partitions.block(List.of(host), hosts));
+      case ISOLATION -> isolateHostOrSite(host);
       case PARTITION, ONE_WAY_PARTITION -> partitionHosts(fault, host);
       case ZONE_PARTITION -> partitionZone(zone);
       case TOPIC_LOSS -> dropTopic();
@@ -227,6 +227,30 @@ final class FaultInjector {
             scheduleEnd(Fault.DEPOSED_LEADER, leader, partition);
           });
     }
+  }
+
+  /** A part of a second site loses power, before or after the first has been excluded. */
+  private void isolateHostOrSite(Host host) {
+    if (random.nextInt(3) > 0) {
+      scheduleEnd(Fault.ISOLATION, host, partitions.block(List.of(host), hosts));
+      return;
+    }
+    int site = random.nextInt(Sites.COUNT);
+    List<Host> siteHosts = Sites.listHosts(context, site);
+    scheduleEnd(Fault.ISOLATION, siteHosts, getRemainingTime(), partitions.block(siteHosts, hosts));
+    context.schedule(
+        context.drawDuration(getRemainingTime()),
+        () -> {
+          context.coverage().increment("site.overlapping_failures");
+          Fault fault = context.drawElement(List.of(Fault.POWER_LOSS, Fault.OLD_DISK, Fault.EMPTY_DISK));
+          for (Host second : Sites.drawSecondFailure(context, site)) {
+            if (fault == Fault.POWER_LOSS) {
+              holdHost(fault, second, second::losePower);
+            } else {
+              loseDisk(fault, second);
+            }
+          }
+        });
   }
 
   private void partitionHosts(Fault fault, Host host) {

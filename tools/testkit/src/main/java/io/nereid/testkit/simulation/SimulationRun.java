@@ -48,6 +48,7 @@ public final class SimulationRun {
   private static final int MAX_ROUNDS_UNTIL_FALLBACK = 24;
 
   private static final int MAX_FINAL_READS = 5;
+  private static final int SEEDS_PER_SITE_OUTAGE = 4;
 
   /** What a script acts on. */
   record Controls(
@@ -186,6 +187,10 @@ public final class SimulationRun {
   }
 
   private void injectRandomFaults() {
+    // Under the first rules, some wallets cannot make their first payment.
+    if (simulation.getSeed() % SEEDS_PER_SITE_OUTAGE == 0 && !context.scenario().hasUpgrade()) {
+      new SiteOutage(context, supervisor, partitions, disks, wallets).run();
+    }
     Duration roundLength = context.scenario().getChallengeWindow().multipliedBy(2).dividedBy(5);
     wallets.startWorkload(() -> !isHealed, roundLength);
     for (int zone = 0; zone < incidents.size(); zone++) {
