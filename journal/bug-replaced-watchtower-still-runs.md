@@ -9,13 +9,18 @@ the runbook installs the revocation on every node before B1 starts, which exclud
 
 | Case | Steps | State |
 | --- | --- | --- |
-| A cut | A and B1 release a block. The key is retired, and the operator reaches only C and, at B's address, B0. Both report the block before it | Fixed if B1's key was registered before the retirement, which takes about one ledger block from its start |
-| A release by reports | The leader ignores B0, since it has heard B1. B0 and C both store a block, and C releases it on B0's heartbeat. A and B1 could then cut below it | Open until C sees B1's key on the ledger |
+| A cut | A and B1 release a block. The key is retired, and the operator reaches only C and, at B's address, B0. Both report the block before it | Fixed for a new key |
+| A release by reports | The leader ignores B0, since it has heard B1. B0 and C both store a block, and C releases it on B0's heartbeat. A and B1 could then cut below it | Fixed for a new key |
 
-**Fix.** A process that sees the retirement has seen every earlier registration. If its own slot has a later key, it reports `recovering`, which no cut accepts.
+**First fix.** A process that sees the retirement has seen every earlier registration. If its own slot has a later key, it reports `recovering`, which no cut accepts. That left the block before the registration, and the second case.
 
-**Rejected.** B1 could wait for both peers, or for half a challenge window after its registration, by when every lease of C and B0 has ended. But a replacement is most urgent
-when a second watchtower is down, and the zone would stay stopped for that long. Sending the leader's key generations to the watchtowers closes the second case only until the leader changes.
-Neither helps if B1 is a copy with B0's key. A complete fix needs process numbers that two watchtowers store.
+**Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), whose top bits are the key's generation, so B0 can never outrank B1. B1 counts only once both peers have synced its number.
+A peer says so in its heartbeat, and remembers it on disk, so later starts with that key need only one peer. A leader passes numbers on to a watchtower that names an older one, so the route between B1 and C may be down.
 
-**Tests.** `ReplacedProcessTest`. `oldProcessSupportsNoCutBeforeTheNewKeyIsRegistered` and `peerReleasesNoBlockThatOnlyTheOldProcessAlsoHolds` are expected to fail.
+The first fix had rejected that wait, since a replacement is most urgent while a second watchtower is down. But the operator can replace that one too, and no promise then rests on the order of the runbook's steps.
+
+**Open: a copy with B0's key**, such as a cloned machine, if C hears neither it, A nor the leader. To them this is a restart just after the loss of C, after which a zone must resume
+(`DoubleFaultTest.zoneResumesAfterCleanRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost`). Exclusion does not close it either: A hears nobody, and so excludes nobody.
+A superseded copy also keeps its own lease, and so may not know of a retirement that the other copy has reported.
+
+**Tests.** `ReplacedProcessTest`, `IncarnationsTest` and `IsolatedPeerTest`, whose `copyWithTheSameKeyCountsOnlyOnceBothPeersRefuseTheOldProcess` is expected to fail.

@@ -11,13 +11,16 @@ have not restarted (`ContinuityCheck`). And only a leader could make a watchtowe
 **Fixed: reads after restarts in turn.** A recovered watchtower becomes a read witness once it reaches the heads of both peers, if both are read witnesses. Every released block is on one of them.
 The query already existed, so dceecdca answers it too. A watchtower that no leader confirms queries its peers until they do. `RestartsInOutageTest` shows it, and that restored disks are still refused.
 
-**Open.** The zone still stops. And while it has no leader, reads stay stale if two watchtowers restart at once, or one while another is down.
+**Fixed: restarts in turn.** A restarted replica [regains its continuity](startup-guard.md#exclude-then-restart) from both peers, or from the holder of its record. `DoubleFaultTest` has both cases, with faults 2 s apart.
+
+**Open.** The zone still stops if two replicas crash together. And while it has no leader, reads stay stale if two watchtowers restart at once, or one while another is down.
 
 **Attempts.**
 
 - A replica stayed continuous across a restart by its record in tmpfs. That record [can be outdated](bug-restart-record-loses-commits.md), and was reverted.
 - A record in the watchtower's tmpfs that one peer confirms. W crashes on host X. It starts on Y while P is cut off, recovers from the leader, and releases a block with Q.
   Then it returns to X while Q is down. P still confirms X's record, and the two serve reads that lack a final payment, with only one old disk.
+- A record that the watchtower leaves with one peer, as replicas do. The start from a leader [makes it stale](bug-restarted-watchtower-needs-ledger.md).
 - Counting a restarted watchtower's head unconditionally allows a double spend after a rollback.
 
 **Tests**, expected to fail: `DoubleFaultTest.zoneResumesAfterRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost`,

@@ -30,16 +30,14 @@ final class Continuity {
     final Set<Integer> coveredParts = new TreeSet<>();
   }
 
-  private final int localMember;
   private final Membership membership;
   private final LogStore store;
   private final StartupGuard guard;
   private final Set<Integer> continuousParts = new TreeSet<>();
   private final List<Peer> peers =
-      Stream.generate(Peer::new).limit(ProcessNumbers.MEMBER_COUNT).toList();
+      Stream.generate(Peer::new).limit(Membership.MEMBER_COUNT).toList();
 
-  Continuity(int localMember, Membership membership, LogStore store, StartupGuard guard) {
-    this.localMember = localMember;
+  Continuity(Membership membership, LogStore store, StartupGuard guard) {
     this.membership = membership;
     this.store = store;
     this.guard = guard;
@@ -74,7 +72,7 @@ final class Continuity {
       return;
     }
     Peer peer = peers.get(sender);
-    Peer third = peers.get(ProcessNumbers.getThirdMember(localMember, sender));
+    Peer third = peers.get(membership.getThirdMember(sender));
     peer.continuousParts = report.continuousParts();
     peer.continuousParts.stream()
         .filter(third.continuousParts::contains)

@@ -95,9 +95,9 @@ final class PeerSessions {
     this.lastSender = peers.getFirst();
     this.registry =
         new ProcessRegistry(
-            localMember, store.getNumbers(), env.loop().getRandom(), new RegistryOwner());
+            localMember, 0, store.getNumbers(), env.loop().getRandom(), new RegistryOwner());
     this.membership = new Membership(localMember, EXCLUSION_TICKS, guard::createRecord);
-    this.continuity = new Continuity(localMember, membership, store, guard);
+    this.continuity = new Continuity(membership, store, guard);
     env.network().subscribe(TOPIC, this::receive);
     registry.takeNumber();
   }

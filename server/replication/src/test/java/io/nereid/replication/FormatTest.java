@@ -23,12 +23,12 @@ class FormatTest {
                     .codec()
                     .encode(
                         new PeerSessions.Packet(
-                            new Hash(0, 0, 0, 1), new ProcessNumbers(5, 6, 7), append))))
+                            new Hash(0, 0, 0, 1), new ProcessNumbers(List.of(5L, 6L, 7L)), append))))
         .isEqualTo(
             parse(
                 "01"
                     + "00".repeat(31)
-                    + "01 0000000000000005 0000000000000006 0000000000000007"
+                    + "01 00000003 0000000000000005 0000000000000006 0000000000000007"
                     + " 07 00000003 00000002 0000000000000009"
                     + " 0000000000000008 00000001 00000003 00000002 abcd"));
   }
@@ -41,8 +41,8 @@ class FormatTest {
         .isEqualTo(new StoredRecord.Term(2, NodeId.ofReplica(4, 1)));
     assertThat(decode("01 03 00000001 73 00000002 0000000000000009 0000000000000010 01"))
         .isEqualTo(new StoredRecord.CheckpointV1("s", new LogPosition(2, 9), 16, true));
-    assertThat(decode("01 06 0000000000000005 0000000000000006 0000000000000007"))
-        .isEqualTo(new StoredRecord.Numbers(new ProcessNumbers(5, 6, 7)));
+    assertThat(decode("01 06 00000003 0000000000000005 0000000000000006 0000000000000007"))
+        .isEqualTo(new StoredRecord.Numbers(new ProcessNumbers(List.of(5L, 6L, 7L))));
   }
 
   private static StoredRecord decode(String hex) {

@@ -1,5 +1,6 @@
 package io.nereid.harness;
 
+import io.nereid.protocol.ledger.Claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Nodes restart while the ledger is down. Each test ends before the watchtowers' leases do. */
+/** Nodes restart while the ledger is down. The watchtowers' leases last 50 s. */
 class LedgerOutageTest extends ZoneFixture {
   /** What the replicas of zone 1 have stored about the replacement of zone 0's key. */
   enum StoredKeys {
@@ -144,9 +145,6 @@ class LedgerOutageTest extends ZoneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restarted-watchtower-needs-ledger.md",
-      withExceptions = AssertionError.class)
   void paymentsContinueAfterTwoWatchtowersRestartInTurn() {
     pay(alice, bob, 1);
     Submission submission = alice.sign(bob, 1);
@@ -180,6 +178,61 @@ class LedgerOutageTest extends ZoneFixture {
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(isFinalWithinFiveSeconds(submission)).isFalse();
+  }
+
+  @Test
+  void watchtowerBorrowsNothingFromOnePeerAlone() {
+    pay(alice, bob, 1);
+    Submission submission = alice.sign(bob, 1);
+    network.partition(List.of(ledgerHost), replicas);
+    network.partition(List.of(ledgerHost), List.of(watchtowers.getLast()));
+    submitOrder(new OperatorOrder.RetireKey(0));
+    ledger.runForBlocks(4);
+    ledgerHost.crash();
+    network.isolate(watchtowers.get(1));
+    watchtowers.getFirst().restart();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(isFinalWithinFiveSeconds(submission)).isFalse();
+  }
+
+  @Test
+  void borrowedLeasesEndWithTheLendersOwn() {
+    pay(alice, bob, 1);
+    Submission submission = alice.sign(bob, 1);
+    ledgerHost.crash();
+    simulation.runFor(Duration.ofSeconds(25));
+    for (Host watchtower : watchtowers) {
+      wipeDisk(watchtower);
+      watchtower.start();
+      simulation.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(watchtowers).allMatch(LedgerOutageTest::isActive);
+
+    simulation.runFor(Duration.ofSeconds(16));
+
+    assertThat(watchtowers).noneMatch(LedgerOutageTest::isActive);
+    assertThat(isFinalWithinFiveSeconds(submission)).isFalse();
+  }
+
+  /** The zone may be sealed before the lease ends, and this watchtower may have attested. */
+  @Test
+  void watchtowerBorrowsNoLeaseDuringASealCountdown() {
+    pay(alice, bob, 1);
+    Claim exit = ledger.signExit(alice);
+    network.partition(List.of(ledgerHost), replicas);
+    cluster.submitClaim(exit);
+    ledger.runForBlocks(4);
+    assertThat(ledger.readZone(0).unacknowledgedSince()).isPositive();
+    ledgerHost.crash();
+    watchtowers.getFirst().restart();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(watchtowers).filteredOn(LedgerOutageTest::isActive).isEqualTo(watchtowers.subList(1, 3));
+  }
+
+  private static boolean isActive(Host watchtower) {
+    return watchtower.getMetrics().getValue("nereid_watchtower_active", "zone", "0") == 1;
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.nereid.cluster.operator;
 
+import java.util.Objects;
+import java.util.Collection;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.node.ClusterException;
@@ -64,7 +66,7 @@ final class CutSelector {
     ZoneAccount account = head.getZone(zone);
     return waitForHead(
         report -> report.state() != State.RECOVERING,
-        _ -> true,
+        _ -> hasPair(reports.values()),
         () -> findQuorumHead(account.getGeneration()).filter(_ -> account.isKeyRetired()),
         Deadline.after(network.getLoop(), deadline.clamp(REACHABILITY_TIMEOUT)));
   }
@@ -84,7 +86,7 @@ final class CutSelector {
             Collections.min(List.of(LAST_HEAD_TIMEOUT, deadline.getRemaining().dividedBy(2))));
     return waitForHead(
         report -> isRetired(report, generation),
-        this::isReplicated,
+        head -> isReplicated(head) && hasPair(reports.values()),
         () -> findQuorumHead(generation).filter(_ -> lastHeadDeadline.isExpired()),
         deadline);
   }
@@ -103,9 +105,34 @@ final class CutSelector {
         .collect(Collectors.groupingBy(WatchtowerStatus.Zone::storedHash))
         .values()
         .stream()
-        .filter(holders -> holders.size() >= Topology.WATCHTOWER_QUORUM)
+        .filter(this::hasPair)
         .map(List::getFirst)
         .findAny();
+  }
+
+  /**
+   * Returns whether two of {@code candidates} name each other's process. A watchtower that restarts
+   * after its report may borrow an open fence from its peers, which then name its new process.
+   */
+  private boolean hasPair(Collection<WatchtowerStatus.Zone> candidates) {
+    List<NodeId> nodes =
+        reports.keySet().stream().filter(it -> candidates.contains(reports.get(it))).toList();
+    return nodes.stream()
+        .anyMatch(
+            first ->
+                nodes.stream()
+                    .anyMatch(
+                        second ->
+                            !first.equals(second) && isNamedBy(first, second) && isNamedBy(second, first)));
+  }
+
+  private boolean isNamedBy(NodeId watchtower, NodeId peer) {
+    int slot = network.getTopology().getWatchtowers(zone).indexOf(watchtower);
+    List<Long> ownNumbers = Objects.requireNonNull(reports.get(watchtower)).processNumbers();
+    List<Long> peerNumbers = Objects.requireNonNull(reports.get(peer)).processNumbers();
+    return ownNumbers == null // An earlier release, which borrows no fence.
+        || peerNumbers == null
+        || (ownNumbers.get(slot) != 0 && ownNumbers.get(slot).equals(peerNumbers.get(slot)));
   }
 
   private CompletableFuture<WatchtowerStatus.Zone> waitForHead(
@@ -218,7 +245,11 @@ final class CutSelector {
         problems.add(node + " has not seen ledger block " + minLedgerHeight);
       }
     }
-    if (problems.isEmpty()) {
+    if (problems.isEmpty() && !hasPair(reports.values())) {
+      return new ClusterException(
+          "the cut of zone %d needs two watchtowers that know each other's process, but no two of %s do. Restore the routes between them, and repeat the command."
+              .formatted(zone, watchtowers));
+    } else if (problems.isEmpty()) {
       List<Long> heights = reports.values().stream().map(it -> it.storedHeight()).toList();
       return new ClusterException(
           "the cut of zone %d must include the released block %d and be on two watchtowers, but %s have stored the heights %s. Let them copy the rest from each other or from the replicas, and repeat the command."

@@ -33,6 +33,8 @@ public record WatchtowerStatus(
    * @param generation the newest key generation that the watchtower has seen on the ledger
    * @param storedHeight the last block on its disk, whose hash is {@code storedHash}
    * @param releasedHeight the last block that it serves and acts on
+   * @param processNumbers for each of the zone's watchtowers, the number of the newest process that
+   *     this one knows, or 0; absent in earlier releases
    */
   public record Zone(
       int zone,
@@ -40,7 +42,8 @@ public record WatchtowerStatus(
       int generation,
       long storedHeight,
       Hash storedHash,
-      long releasedHeight) {}
+      long releasedHeight,
+      @Nullable List<Long> processNumbers) {}
 
   public @Nullable Zone findZone(int zone) {
     return zones.stream().filter(it -> it.zone == zone).findFirst().orElse(null);

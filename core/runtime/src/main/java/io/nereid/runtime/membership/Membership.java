@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * disk until it has caught up and its earlier processes have ended. Only liveness depends on ticks.
  */
 public final class Membership {
+  public static final int MEMBER_COUNT = 3;
+
   private static final int NOBODY = -1;
 
   /**
@@ -196,7 +198,8 @@ public final class Membership {
     return excludedMember != NOBODY && member == getThirdMember(excludedMember);
   }
 
-  private int getThirdMember(int peer) {
-    return ProcessNumbers.getThirdMember(localMember, peer);
+  /** Returns the member that is neither this one nor {@code peer}. */
+  public int getThirdMember(int peer) {
+    return MEMBER_COUNT - localMember - peer;
   }
 }

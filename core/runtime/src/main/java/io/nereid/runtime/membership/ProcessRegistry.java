@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Orders the processes of each member of a triple, so that one which has been replaced, or whose
+ * Orders the processes of each member of a quorum system, so that one which has been replaced, or whose
  * messages outlive it, is refused. It does no I/O, and is owned by its caller's thread.
  *
  * <p>Every message carries {@link #getNumbers}. Its receiver passes them to {@link #runWhenKnown},
@@ -36,6 +36,7 @@ public final class ProcessRegistry {
   }
 
   private final int localMember;
+  private final int keyGeneration;
   private final RandomGenerator random;
   private final Owner owner;
   private List<Runnable> deferredActions = new ArrayList<>();
@@ -47,9 +48,17 @@ public final class ProcessRegistry {
   /** This process's number, which is in effect while it equals the durable one; 0 if superseded. */
   private long localNumber;
 
-  /** {@code stored} is what the disk holds, however old it is. */
+  /**
+   * @param keyGeneration no process with a lower one can supersede this process
+   * @param stored what the disk holds, however old it is
+   */
   public ProcessRegistry(
-      int localMember, ProcessNumbers stored, RandomGenerator random, Owner owner) {
+      int localMember, int keyGeneration, ProcessNumbers stored, RandomGenerator random, Owner owner) {
+    if (keyGeneration < 0 || keyGeneration > ProcessNumbers.MAX_KEY_GENERATION) {
+      throw new IllegalArgumentException(
+          "keyGeneration is %d, expected 0 to %d".formatted(keyGeneration, ProcessNumbers.MAX_KEY_GENERATION));
+    }
+    this.keyGeneration = keyGeneration;
     this.localMember = localMember;
     this.random = random;
     this.owner = owner;
@@ -57,15 +66,20 @@ public final class ProcessRegistry {
     this.requested = stored;
   }
 
-  public int getLocalMember() {
-    return localMember;
+  public int getKeyGeneration() {
+    return keyGeneration;
   }
 
-  /** Takes a number above every known one of this member. It takes effect after a sync. */
-  public void takeNumber() {
-    long counter = (requested.get(localMember) >>> Integer.SIZE) + 1;
-    localNumber = counter << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
-    store(requested.with(localMember, localNumber));
+  /**
+   * Takes a number above every known one of this member, which takes effect after a sync. Returns
+   * false if a process with a later key has run.
+   */
+  public boolean takeNumber() {
+    localNumber = ProcessNumbers.drawNumber(keyGeneration, requested.get(localMember), random);
+    if (localNumber != 0) {
+      store(requested.with(localMember, localNumber));
+    }
+    return localNumber != 0;
   }
 
   /** Returns whether this process's number is durable and the highest known. Else it is silent. */

@@ -227,7 +227,7 @@ class MembershipTest {
   }
 
   private ProcessNumbers withCounter(long counter) {
-    return b.disk.numbers().with(b.member, counter << Integer.SIZE);
+    return b.disk.numbers().with(b.member, counter << 30);
   }
 
   private Packet delayRecord() {

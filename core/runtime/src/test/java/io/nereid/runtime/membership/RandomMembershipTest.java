@@ -156,8 +156,8 @@ class RandomMembershipTest {
     }
 
     private static boolean excludesPeer(Process process) {
-      return process.membership.isExcluded((process.member + 1) % ProcessNumbers.MEMBER_COUNT)
-          || process.membership.isExcluded((process.member + 2) % ProcessNumbers.MEMBER_COUNT);
+      return process.membership.isExcluded((process.member + 1) % Membership.MEMBER_COUNT)
+          || process.membership.isExcluded((process.member + 2) % Membership.MEMBER_COUNT);
     }
 
     private static void finishSyncs(Process process) {

@@ -43,7 +43,7 @@ final class TestTriple {
   /** Returns three processes that have joined. */
   List<Process> startAll() {
     List<Process> processes = new ArrayList<>();
-    for (int member = 0; member < ProcessNumbers.MEMBER_COUNT; member++) {
+    for (int member = 0; member < Membership.MEMBER_COUNT; member++) {
       processes.add(new Process(member, Disk.EMPTY));
     }
     for (int member = 0; member < processes.size(); member++) {
@@ -64,7 +64,7 @@ final class TestTriple {
       this.member = member;
       this.disk = disk;
       this.membership = new Membership(member, TIMEOUT_TICKS, this::createRecord);
-      this.registry = new ProcessRegistry(member, disk.numbers, random, this);
+      this.registry = new ProcessRegistry(member, 0, disk.numbers, random, this);
       registry.takeNumber();
     }
 
@@ -168,7 +168,7 @@ final class TestTriple {
 
     @Override
     public void onNumbersChanged(ProcessNumbers prior) {
-      for (int peer = 0; peer < ProcessNumbers.MEMBER_COUNT; peer++) {
+      for (int peer = 0; peer < Membership.MEMBER_COUNT; peer++) {
         if (peer != member && registry.getNumbers().get(peer) != prior.get(peer)) {
           membership.onPeerRestarted(peer);
         }

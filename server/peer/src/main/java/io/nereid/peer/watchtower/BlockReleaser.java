@@ -1,5 +1,6 @@
 package io.nereid.peer.watchtower;
 
+import io.nereid.peer.watchtower.ReleaseTopics.ProcessSeen;
 import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
 import io.nereid.peer.watchtower.ReleaseTopics.Notice;
 import io.nereid.peer.watchtower.ReleaseTopics.Probe;
@@ -58,7 +59,6 @@ public final class BlockReleaser {
     final NodeId node;
     final int index;
     List<Long> incarnations;
-    int keyGeneration;
     boolean active;
     long syncedHeight;
     long sentHeight;
@@ -79,12 +79,16 @@ public final class BlockReleaser {
       this.incarnations = Collections.nCopies(watchtowerCount, 0L);
     }
 
+    long getIncarnation() {
+      return incarnations.get(index);
+    }
+
     boolean formsQuorumWith(Target other) {
       return isCurrentFor(other) && other.isCurrentFor(this);
     }
 
     private boolean isCurrentFor(Target other) {
-      return active && incarnations.get(index).equals(other.incarnations.get(index));
+      return active && getIncarnation() == other.incarnations.get(index);
     }
   }
 
@@ -217,9 +221,13 @@ public final class BlockReleaser {
       return;
     }
     for (Target target : targets) {
-      // A replaced watchtower may still run, but its successor has not copied what it stores now.
-      if (target.node.equals(sender) && acknowledgement.keyGeneration() >= target.keyGeneration) {
-        target.keyGeneration = acknowledgement.keyGeneration();
+      if (!target.node.equals(sender)) {
+        continue;
+      }
+      if (acknowledgement.incarnations().get(target.index) < target.getIncarnation()) {
+        // A replaced process may still run, but its successor has not copied what it stores now.
+        sendProcess(target, target);
+      } else {
         target.acknowledgementTick = tickCount;
         updateTarget(target, acknowledgement);
         sendBlocks(target);
@@ -262,7 +270,7 @@ public final class BlockReleaser {
         && acknowledgement.needsRecoveryPoint()
         && tickCount >= target.nextRecoveryTick) {
       target.nextRecoveryTick = tickCount + RECOVERY_RETRY_TICKS;
-      long incarnation = target.incarnations.get(target.index);
+      long incarnation = target.getIncarnation();
       leadershipBarrier.accept(() -> sendRecoveryPoint(target, incarnation));
     }
   }
@@ -272,8 +280,28 @@ public final class BlockReleaser {
       network.send(
           target.node,
           ReleaseTopics.NOTICES,
-          new RecoveryPoint(generation, incarnation, appendedHeight));
+          new RecoveryPoint(
+              generation,
+              incarnation,
+              appendedHeight,
+              targets.stream().allMatch(it -> it.incarnations.get(target.index) == incarnation)));
     }
+  }
+
+  /** Lets a watchtower refuse a replaced process although it cannot reach the successor. */
+  private void relayProcesses(Target receiver) {
+    for (Target target : targets) {
+      if (receiver.incarnations.get(target.index) < target.getIncarnation()
+          && receiver.getIncarnation() != 0
+          && tickCount - receiver.acknowledgementTick <= MAX_SILENT_TICKS) {
+        sendProcess(receiver, target);
+      }
+    }
+  }
+
+  private void sendProcess(Target receiver, Target target) {
+    network.send(
+        receiver.node, ReleaseTopics.NOTICES, new ProcessSeen(target.node, target.getIncarnation()));
   }
 
   private void sendBlocks(Target target) {
@@ -348,7 +376,9 @@ public final class BlockReleaser {
       sendPendingNotice();
     }
     roundAtLastTick = startedRound;
-    tickCount++;
+    if (++tickCount % IDLE_PROBE_TICKS == 0) {
+      targets.forEach(this::relayProcesses);
+    }
     for (Target target : targets) {
       if (Math.max(target.syncedHeight, releasedHeight) >= appendedHeight) {
         target.stalledTicks = 0;

@@ -1,5 +1,6 @@
 package io.nereid.peer.watchtower;
 
+import io.nereid.runtime.net.NodeId;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.runtime.net.Topic;
@@ -33,9 +34,18 @@ public final class ReleaseTopics {
   public record Probe(long nonce, long appendedHeight, long releasedHeight, boolean awaitsSync)
       implements Notice {}
 
-  /** No block above {@code height} was signed before the process {@code incarnation} started. */
+  /**
+   * No block above {@code height} was signed before the process {@code incarnation} started.
+   *
+   * @param isKnownToPeers whether both other watchtowers have named that process
+   */
   @Variant(3)
-  public record RecoveryPoint(int generation, long incarnation, long height) implements Notice {}
+  public record RecoveryPoint(int generation, long incarnation, long height, boolean isKnownToPeers)
+      implements Notice {}
+
+  /** Tells a watchtower of a process that it has not named, since it may not reach that one. */
+  @Variant(4)
+  public record ProcessSeen(NodeId watchtower, long incarnation) implements Notice {}
 
   /** Whether a watchtower counts toward a quorum. The binary encoding uses the ordinal. */
   public enum Standing {
@@ -50,21 +60,19 @@ public final class ReleaseTopics {
    * A watchtower's report to a leader.
    *
    * @param generation the zone's key generation in the newest ledger head that the sender knows
-   * @param keyGeneration that of the sender's own signing key
    * @param needsRecoveryPoint whether the sender's process still waits for a {@link RecoveryPoint}
    * @param synced the end of a chain that the sender has synced
    * @param storedHeight the height of its whole synced chain, which another leader may have
    *     extended
    * @param missingHeight the first block that the leader has sent or announced and that the sender
    *     has not even queued, or 0
-   * @param incarnations for each of the zone's watchtowers, the random id of the process that the
-   *     sender takes to be running there, or 0 if it knows none
+   * @param incarnations for each of the zone's watchtowers, the number of the newest process that the
+   *     sender knows there, or 0 if it knows none
    * @param nonce that of the {@link Probe} that this answers, or 0
    */
   public record Acknowledgement(
       int zone,
       int generation,
-      int keyGeneration,
       Standing standing,
       boolean needsRecoveryPoint,
       BlockId synced,

@@ -30,11 +30,13 @@ final class AcceptorZones {
   private final AcceptorContext context;
   private final Network network;
   private final Map<Integer, AssignedZone> zones = new TreeMap<>();
-  private final Map<NodeId, List<StandingTracker>> sharedZones = new LinkedHashMap<>();
+  private final Map<NodeId, List<Integer>> sharedZones = new LinkedHashMap<>();
+  private final LeaseLoans loans;
 
   AcceptorZones(AcceptorContext context) {
     this.context = context;
     this.network = context.network();
+    this.loans = new LeaseLoans(context.loop());
     BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
     for (int zone : context.topology().listAssignedZones(network.getLocalNode())) {
       ZoneStore store = new ZoneStore(context, zone, inboxBudget);
@@ -47,7 +49,7 @@ final class AcceptorZones {
               repair,
               new LastBlockExchange(context, store)));
       for (NodeId peer : context.listPeers(zone)) {
-        sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(store.getTracker());
+        sharedZones.computeIfAbsent(peer, _ -> new ArrayList<>()).add(zone);
       }
     }
   }
@@ -69,6 +71,7 @@ final class AcceptorZones {
         (sender, response) ->
             findSharedZone(sender, response.request().zone())
                 .ifPresent(zone -> zone.repair.receiveResponse(response)));
+    context.incarnations().start(this::onNumberChanged);
     context.loop().scheduleRepeating(TICK_PERIOD, this::tick);
     tick();
   }
@@ -84,7 +87,7 @@ final class AcceptorZones {
     return new ZoneState(
         zone,
         tracker.getFence(),
-        tracker.getLease(),
+        loans.getOwnLease(),
         tracker.getStanding(),
         store.getChain().getSyncedId(),
         store.isHistoryReplicated(),
@@ -96,15 +99,42 @@ final class AcceptorZones {
   }
 
   void applyLedgerHead(LedgerHead head, KeyRegistry registry, Lease lease) {
-    zones.forEach(
-        (zone, assigned) -> {
-          assigned.store.getTracker().setLease(lease);
-          if (head.hasZone(zone)) {
-            assigned.store.applyFence(
-                new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone)));
-          }
-          context.feed().markChanged(zone);
-        });
+    loans.setOwnLease(head, lease);
+    zones.keySet().forEach(zone -> applyHead(zone, head, registry, lease));
+  }
+
+  private void applyHead(int zone, LedgerHead head, KeyRegistry registry, Lease lease) {
+    ZoneStore store = getStore(zone);
+    store.getTracker().setLease(lease);
+    // A borrowed head may be newer than the ledger's first answer.
+    if (head.hasZone(zone) && store.getTracker().advanceLedgerHeight(head.getHeight())) {
+      store.applyFence(new ZoneFence(registry, head.getZone(zone), head.getDisputes(zone)));
+    }
+    context.feed().markChanged(zone);
+  }
+
+  /** A first fence must be open, and must know the key of every stored block. */
+  private void applyLoan(int zone) {
+    LeaseLoans.Loan loan = loans.takeLoan(zone, context.listPeers(zone));
+    ZoneStore store = getStore(zone);
+    if (loan != null
+        && (store.getTracker().getFence() != null
+            || (loan.lease().isGranted()
+                && loan.head().getZone(zone).getGeneration() >= store.getChain().getLastGeneration()))) {
+      applyHead(zone, loan.head(), loan.head().toRegistry(), loan.lease());
+    }
+  }
+
+  private void onNumberChanged(NodeId watchtower) {
+    if (watchtower.equals(network.getLocalNode())) {
+      loans.discardOffers();
+      for (AssignedZone zone : zones.values()) {
+        zone.store.getTracker().restartRecovery();
+        zone.store.getTracker().setLease(loans.getOwnLease());
+      }
+    } else {
+      loans.forgetPeer(watchtower);
+    }
   }
 
   private Optional<AssignedZone> findOwnZone(NodeId sender) {
@@ -127,15 +157,25 @@ final class AcceptorZones {
   }
 
   private void receiveHeartbeat(NodeId sender, Heartbeat heartbeat) {
-    if (!sharedZones.containsKey(sender)
-        || !context.incarnations().acceptHeartbeat(sender, heartbeat)) {
-      return;
+    if (sharedZones.containsKey(sender)) {
+      context
+          .incarnations()
+          .runIfCurrent(sender, heartbeat.numbers(), () -> applyHeartbeat(sender, heartbeat));
+    }
+  }
+
+  private void applyHeartbeat(NodeId sender, Heartbeat heartbeat) {
+    if (loans.receiveHeartbeat(sender, heartbeat.borrowedHeight(), heartbeat.offer())) {
+      sharedZones.getOrDefault(sender, List.of()).forEach(this::applyLoan);
     }
     for (ChainReport report : heartbeat.chains()) {
       findSharedZone(sender, report.zone())
           .filter(zone -> zone.store.getTracker().getSlotIncarnation(sender) != 0)
           .ifPresent(
               zone -> {
+                if (heartbeat.isReceiverKeyEstablished()) {
+                  zone.store.getTracker().markKeyEstablished();
+                }
                 zone.store.receiveReport(sender, report);
                 zone.repair.receiveReport(sender, report);
               });
@@ -151,11 +191,20 @@ final class AcceptorZones {
           assigned.lastBlocks.tick();
           context.feed().markChanged(zone); // Parts of its state follow from timeouts.
         });
-    sharedZones.forEach(
-        (peer, trackers) -> {
-          List<ChainReport> reports = trackers.stream().map(StandingTracker::createReport).toList();
-          network.send(
-              peer, PeerTopics.HEARTBEATS, context.incarnations().createHeartbeat(peer, reports));
-        });
+    if (context.incarnations().hasNumber()) {
+      sharedZones.forEach(this::sendHeartbeat);
+    }
+  }
+
+  private void sendHeartbeat(NodeId peer, List<Integer> peerZones) {
+    network.send(
+        peer,
+        PeerTopics.HEARTBEATS,
+        new Heartbeat(
+            context.incarnations().getNumbers(),
+            context.incarnations().isKeyEstablished(peer),
+            loans.createRequest(peer),
+            loans.createOffer(peer, peerZones),
+            peerZones.stream().map(zone -> getStore(zone).getTracker().createReport()).toList()));
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.acceptor;
 
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.ledger.KeyRegistry;
@@ -40,6 +41,7 @@ public final class BlockAcceptor {
       Topology topology,
       RecordLog recordLog,
       Collection<ZoneChain> chains,
+      AtomicFile numberFile,
       int keyGeneration) {
     this.loop = environment.loop();
     this.feed = new HistoryFeed(loop, environment.historyExecutor(), history, this::createState);
@@ -53,7 +55,7 @@ public final class BlockAcceptor {
                 topology,
                 log,
                 new BlockVerifier(loop, topology.getZoneCount()),
-                new Incarnations(loop.getRandom(), network.getLocalNode(), keyGeneration),
+                new Incarnations(loop, numberFile, topology, network.getLocalNode(), keyGeneration),
                 feed,
                 metrics.registerTimer(
                     "nereid_watchtower_store_seconds",
@@ -161,9 +163,10 @@ public final class BlockAcceptor {
         callback);
   }
 
-  /** Takes the answer of a read witness to a query that was sent while this one was a witness. */
-  public void receiveWitnessHeight(int zone, NodeId peer, long height) {
-    loop.execute(() -> zones.getStore(zone).getTracker().receiveWitnessHeight(peer, height));
+  /** Takes a read witness's answer to a query that was sent in the state {@code recovery}. */
+  public void receiveWitnessHeight(int zone, NodeId peer, long height, ZoneState.Recovery recovery) {
+    loop.execute(
+        () -> zones.getStore(zone).getTracker().receiveWitnessHeight(peer, height, recovery.incarnations()));
   }
 
   private <T> void queryZone(

@@ -1,102 +1,188 @@
 package io.nereid.watchtower.acceptor;
 
+import java.util.function.Consumer;
+import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.membership.ProcessNumbers;
+import io.nereid.runtime.membership.ProcessRegistry;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
-import io.nereid.watchtower.acceptor.PeerTopics.Heartbeat;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Tracks which process runs on each peer watchtower. An empty disk rules out a counter, so each
- * process picks a random id. A peer's new id is recognized only if it comes with the current
- * challenge, which then changes, so a delayed heartbeat cannot bring an earlier process back. A
- * process whose key has been replaced is never recognized again, although it may still run.
+ * Tracks the newest process of this watchtower and of each peer, in a {@link ProcessRegistry} whose
+ * members are the watchtowers' indexes. Owned by the acceptor's loop.
+ *
+ * <p>A process with a replaced key may still run. Its successor's key is <i>established</i> once
+ * both peers of a zone have synced a number of it, and so refuse the old one for good. Until then
+ * the successor must not count: it could form a quorum with one peer, and the old process with the
+ * other.
  */
-final class Incarnations {
-  private static final class Peer {
-    long incarnation;
-    long challenge;
-    long echo;
-    int keyGeneration;
+final class Incarnations implements ProcessRegistry.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Incarnations.class);
+
+  private final int localMember;
+  private final NumberFile file;
+  private final ProcessRegistry registry;
+
+  /** By peer, the third watchtowers of the zones that it shares with this one. */
+  private final Map<Integer, Set<Integer>> thirdMembers = new TreeMap<>();
+
+  /** By peer, what it has synced according to its last heartbeat. */
+  private final Map<Integer, ProcessNumbers> reportedNumbers = new HashMap<>();
+
+  /** By peer, a number of its newest key that is established. The first known key always is. */
+  private ProcessNumbers establishedNumbers;
+
+  private ProcessNumbers storedNumbers;
+  private Consumer<NodeId> restartListener = _ -> {};
+
+  /** Blocks to read {@code atomicFile}. */
+  Incarnations(
+      EventLoop loop,
+      AtomicFile atomicFile,
+      Topology topology,
+      NodeId localNode,
+      int keyGeneration) {
+    localMember = localNode.index();
+    for (int zone : topology.listAssignedZones(localNode)) {
+      List<Integer> peers =
+          topology.getWatchtowers(zone).stream()
+              .map(NodeId::index)
+              .filter(member -> member != localMember)
+              .toList();
+      for (List<Integer> order : List.of(peers, peers.reversed())) {
+        thirdMembers.computeIfAbsent(order.getFirst(), _ -> new HashSet<>()).add(order.getLast());
+      }
+    }
+    file = new NumberFile(loop, atomicFile);
+    NumberFile.Content content = file.read();
+    storedNumbers = retainPeers(content.numbers());
+    establishedNumbers = retainPeers(content.establishedNumbers());
+    registry =
+        new ProcessRegistry(localMember, keyGeneration, storedNumbers, loop.getRandom(), this);
   }
 
-  private final RandomGenerator random;
-  private final NodeId localNode;
-  private final int localKeyGeneration;
-  private final long localIncarnation;
-  private final Map<NodeId, Peer> peers = new HashMap<>();
-
-  Incarnations(RandomGenerator random, NodeId localNode, int localKeyGeneration) {
-    this.localKeyGeneration = localKeyGeneration;
-    this.random = random;
-    this.localNode = localNode;
-    this.localIncarnation = generateId();
+  /** {@code listener} gets each watchtower whose number changes, also this one. */
+  void start(Consumer<NodeId> listener) {
+    restartListener = listener;
+    takeNumber();
   }
 
-  /** Returns the id of the process on {@code watchtower}, or 0 if none is recognized. */
-  long getIncarnation(NodeId watchtower) {
-    return watchtower.equals(localNode) ? localIncarnation : getPeer(watchtower).incarnation;
+  /** While this is false, the process must send nothing that names it. */
+  boolean hasNumber() {
+    return registry.hasNumber();
   }
 
-  int getLocalKeyGeneration() {
-    return localKeyGeneration;
+  ProcessNumbers getNumbers() {
+    return registry.getNumbers();
   }
 
   /**
-   * Returns the id of the process on {@code watchtower}, or 0 if none is recognized or its key is
+   * Returns the number of the process on {@code watchtower}, or 0 if none is known or its key is
    * older than {@code slotGeneration}. The slot's generation applies only to the slot's zone: after
    * a move, the ledger has the key of another watchtower there.
    */
   long getIncarnation(NodeId watchtower, int slotGeneration) {
-    return watchtower.equals(localNode) || getPeer(watchtower).keyGeneration >= slotGeneration
-        ? getIncarnation(watchtower)
-        : 0;
-  }
-
-  /** Notes that {@code watchtower} has a key of {@code generation}, which outranks earlier ones. */
-  private void raiseKeyGeneration(NodeId watchtower, int generation) {
-    Peer peer = getPeer(watchtower);
-    if (generation > peer.keyGeneration) {
-      peer.keyGeneration = generation;
-      peer.incarnation = 0;
+    if (watchtower.index() == localMember) {
+      return hasNumber() ? getNumbers().get(localMember) : 0;
     }
+    long number = getNumbers().get(watchtower.index());
+    return ProcessNumbers.getKeyGeneration(number) >= slotGeneration ? number : 0;
   }
 
-  Heartbeat createHeartbeat(NodeId receiver, List<ChainReport> chains) {
-    Peer peer = getPeer(receiver);
-    return new Heartbeat(
-        localKeyGeneration, localIncarnation, peer.challenge, peer.echo, peer.incarnation, chains);
+  int getLocalKeyGeneration() {
+    return registry.getKeyGeneration();
   }
 
-  /** Returns whether this process and the one that sent {@code heartbeat} recognize each other. */
-  boolean acceptHeartbeat(NodeId sender, Heartbeat heartbeat) {
-    Peer peer = getPeer(sender);
-    raiseKeyGeneration(sender, heartbeat.keyGeneration());
-    if (heartbeat.keyGeneration() < peer.keyGeneration) {
-      return false;
-    }
-    peer.echo = heartbeat.challenge();
-    if (heartbeat.incarnation() != peer.incarnation && heartbeat.echo() == peer.challenge) {
-      peer.incarnation = heartbeat.incarnation();
-      peer.challenge = generateId();
-    }
-    return heartbeat.incarnation() == peer.incarnation
-        && heartbeat.receiverIncarnation() == localIncarnation;
+  boolean isKeyEstablished(NodeId peer) {
+    return hasKeyOf(establishedNumbers, peer.index());
   }
 
-  private Peer getPeer(NodeId watchtower) {
-    return peers.computeIfAbsent(
-        watchtower,
-        _ -> {
-          Peer peer = new Peer();
-          peer.challenge = generateId();
-          return peer;
+  /** Runs {@code action} if the newest process of {@code sender} has sent these to this one. */
+  void runIfCurrent(NodeId sender, ProcessNumbers sentNumbers, Runnable action) {
+    ProcessNumbers numbers = retainPeers(sentNumbers);
+    registry.runWhenKnown(
+        numbers,
+        () -> {
+          if (registry.isCurrent(sender.index(), numbers)) {
+            reportedNumbers.put(sender.index(), numbers);
+            establishKeys();
+            action.run();
+          }
         });
   }
 
-  private long generateId() {
-    return random.nextLong(1, Long.MAX_VALUE);
+  /** Takes a number that a leader has seen. */
+  void learnNumber(NodeId watchtower, long number) {
+    if (isRelevant(watchtower.index())) {
+      registry.runWhenKnown(ProcessNumbers.NONE.with(watchtower.index(), number), () -> {});
+    }
+  }
+
+  @Override
+  public void storeNumbers(ProcessNumbers numbers, Runnable onDurable) {
+    storedNumbers = numbers;
+    establishedNumbers =
+        establishedNumbers.merge(numbers.retainMembers(it -> establishedNumbers.get(it) == 0));
+    file.write(new NumberFile.Content(numbers, establishedNumbers), onDurable);
+  }
+
+  @Override
+  public void onNumbersChanged(ProcessNumbers prior) {
+    for (int member = 0; member < getNumbers().byMember().size(); member++) {
+      if (getNumbers().get(member) != prior.get(member)) {
+        restartListener.accept(NodeId.ofWatchtower(member));
+      }
+    }
+  }
+
+  @Override
+  public void onSuperseded() {
+    takeNumber();
+  }
+
+  private void takeNumber() {
+    if (!registry.takeNumber()) {
+      LOG.error(
+          "watchtower-{} takes no part: its key of generation {} has been replaced",
+          localMember,
+          getLocalKeyGeneration());
+    }
+  }
+
+  private void establishKeys() {
+    thirdMembers.forEach(
+        (peer, thirds) -> {
+          if (!hasKeyOf(establishedNumbers, peer)
+              && thirds.stream()
+                  .map(third -> reportedNumbers.getOrDefault(third, ProcessNumbers.NONE))
+                  .allMatch(reported -> hasKeyOf(reported, peer))) {
+            establishedNumbers = establishedNumbers.with(peer, getNumbers().get(peer));
+            file.write(new NumberFile.Content(storedNumbers, establishedNumbers), () -> {});
+          }
+        });
+  }
+
+  /** Returns whether {@code numbers} has one of the newest known key of {@code member}. */
+  private boolean hasKeyOf(ProcessNumbers numbers, int member) {
+    return ProcessNumbers.getKeyGeneration(numbers.get(member))
+        >= ProcessNumbers.getKeyGeneration(getNumbers().get(member));
+  }
+
+  /** The name of a watchtower that is no longer a peer may be reused, with any key generation. */
+  private ProcessNumbers retainPeers(ProcessNumbers numbers) {
+    return numbers.retainMembers(this::isRelevant);
+  }
+
+  private boolean isRelevant(int member) {
+    return member == localMember || thirdMembers.containsKey(member);
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.acceptor;
 
+import io.nereid.peer.watchtower.ReleaseTopics.ProcessSeen;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
@@ -58,12 +59,16 @@ final class LeaderEndpoint {
           acknowledge(replica, nonce);
         }
       }
-      case RecoveryPoint(int generation, long incarnation, long height) -> {
-        NodeId localNode = context.network().getLocalNode();
-        if (incarnation == context.incarnations().getIncarnation(localNode)) {
-          tracker.receiveRecoveryPoint(generation, height);
+      case RecoveryPoint point -> {
+        if (point.incarnation() == tracker.getSlotIncarnation(context.network().getLocalNode())) {
+          if (point.isKnownToPeers()) {
+            tracker.markKeyEstablished();
+          }
+          tracker.receiveRecoveryPoint(point.generation(), point.height());
         }
       }
+      case ProcessSeen(NodeId watchtower, long incarnation) ->
+          context.incarnations().learnNumber(watchtower, incarnation);
     }
   }
 
@@ -99,7 +104,9 @@ final class LeaderEndpoint {
   }
 
   private void sendAcknowledgement(NodeId replica, BlockId synced, long nonce) {
-
+    if (!context.incarnations().hasNumber()) {
+      return;
+    }
     long missingHeight = zoneStore.getInbox().getFirstMissingHeight();
     context
         .network()
@@ -109,7 +116,6 @@ final class LeaderEndpoint {
             new Acknowledgement(
                 chain.getZone(),
                 tracker.getGeneration(),
-                context.incarnations().getLocalKeyGeneration(),
                 tracker.getStanding(),
                 tracker.needsRecoveryPoint(),
                 synced,

@@ -1,5 +1,8 @@
 package io.nereid.watchtower.acceptor;
 
+import org.jspecify.annotations.Nullable;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
 import io.nereid.protocol.codec.Bytes;
@@ -15,19 +18,20 @@ public final class PeerTopics {
   /**
    * What a watchtower tells each peer at every tick.
    *
-   * @param keyGeneration that of the sender's signing key
-   * @param incarnation the random id of the sender's process
-   * @param challenge what a new process of the receiver must echo to be recognized
-   * @param echo the receiver's last challenge
-   * @param receiverIncarnation the receiver's process that the sender recognizes, or 0
+   * @param numbers those of the sender's process and of its peers', by watchtower index
+   * @param isReceiverKeyEstablished see {@link Incarnations}
+   * @param borrowedHeight null unless the sender lacks the ledger; then the height of the
+   *     receiver's last offer, or 0
    */
   public record Heartbeat(
-      int keyGeneration,
-      long incarnation,
-      long challenge,
-      long echo,
-      long receiverIncarnation,
+      ProcessNumbers numbers,
+      boolean isReceiverKeyEstablished,
+      @Nullable Long borrowedHeight,
+      @Nullable LeaseOffer offer,
       List<ChainReport> chains) {}
+
+  /** The sender's newest ledger head, and the rest of its lease. See {@link LeaseLoans}. */
+  public record LeaseOffer(LedgerHead head, long remainingNanos) {}
 
   /** What the sender holds of one zone. */
   public record ChainReport(

@@ -19,7 +19,6 @@ final class StandingTracker {
 
   private final AcceptorContext context;
   private final ZoneChain chain;
-  private final ZoneRecovery recovery;
   private final List<NodeId> watchtowers;
 
   /** Copied from the fence, since every acknowledgement needs them. */
@@ -35,6 +34,8 @@ final class StandingTracker {
   private long peerReleasedHeight;
 
   private long peerReleasedNanos;
+  private ZoneRecovery recovery;
+  private long ledgerHeight;
   private Lease lease = Lease.NONE;
   private boolean contradictsLedger;
 
@@ -50,8 +51,23 @@ final class StandingTracker {
     return fence;
   }
 
-  Lease getLease() {
-    return lease;
+  /** Returns false if a later ledger head than that of {@code height} has been applied. */
+  boolean advanceLedgerHeight(long height) {
+    ledgerHeight = Math.max(ledgerHeight, height);
+    return height == ledgerHeight;
+  }
+
+  /** Another process of this watchtower may have acknowledged blocks. */
+  void restartRecovery() {
+    recovery = new ZoneRecovery(context.listPeers(chain.getZone()));
+    lastBehindNanos = getNanos();
+    if (fence != null) {
+      recovery.addBooksHeight(fence.account().booksHeight());
+    }
+  }
+
+  void markKeyEstablished() {
+    recovery.markKeyEstablished();
   }
 
   void setLease(Lease newLease) {
@@ -98,7 +114,7 @@ final class StandingTracker {
     }
   }
 
-  /** Returns the id of the process that holds the slot of {@code watchtower}, or 0 if unknown. */
+  /** Returns the number of the process that holds the slot of {@code watchtower}, or 0 if unknown. */
   long getSlotIncarnation(NodeId watchtower) {
     return context.incarnations().getIncarnation(watchtower, getSlotGeneration(watchtower));
   }
@@ -157,6 +173,7 @@ final class StandingTracker {
         isOutdated(),
         isWitness(0),
         isReadWitness(),
+        listSlotIncarnations(),
         isRecovering ? recovery.listSufficientPeers(chain.getSyncedHeight()) : List.of());
   }
 
@@ -205,8 +222,10 @@ final class StandingTracker {
   }
 
   /** Takes the answer of a read witness to a query that was sent while {@link #isWitness} held. */
-  void receiveWitnessHeight(NodeId peer, long height) {
-    recovery.addWitnessHeight(peer, height);
+  void receiveWitnessHeight(NodeId peer, long height, List<Long> queryIncarnations) {
+    if (queryIncarnations.equals(listSlotIncarnations())) {
+      recovery.addWitnessHeight(peer, height);
+    }
   }
 
   /** Attested books end the chain, so a restart then needs no peer, which may be lost for good. */

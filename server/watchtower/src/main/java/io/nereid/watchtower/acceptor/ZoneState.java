@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * A snapshot of one zone in the acceptor. It was true when the blocks that history has were the
  * released ones, so an answer from it is like a delayed message.
  *
- * @param fence null until the first fresh ledger head
- * @param lease that of the head from which {@code fence} comes
+ * @param fence null until the first fresh or borrowed ledger head
+ * @param lease that of the ledger's last answer, never a borrowed one
  * @param synced the end of the synced chain
  * @param isReplicated two disks hold every released block
  * @param recovery whether blocks that an earlier process acknowledged may be missing
@@ -37,6 +37,7 @@ public record ZoneState(
    * @param isOutdated the zone is sealed, and a peer that is in contact has released more of it
    * @param isWitness the chain holds every block that this watchtower has acknowledged
    * @param isReadWitness its head may also show a peer that its reads are current
+   * @param incarnations for each of the zone's watchtowers, the number of its newest process, or 0
    * @param sufficientPeers while it is recovering, the peers that would end that if the other one
    *     were lost
    */
@@ -46,5 +47,6 @@ public record ZoneState(
       boolean isOutdated,
       boolean isWitness,
       boolean isReadWitness,
+      List<Long> incarnations,
       List<NodeId> sufficientPeers) {}
 }

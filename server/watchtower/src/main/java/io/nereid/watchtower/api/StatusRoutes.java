@@ -72,7 +72,8 @@ final class StatusRoutes {
         status.generation(),
         status.stored().height(),
         status.stored().hash(),
-        status.actionableHeight());
+        status.actionableHeight(),
+        status.incarnations());
   }
 
   private static State getState(ArchiveStatus status) {

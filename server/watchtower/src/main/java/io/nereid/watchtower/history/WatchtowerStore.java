@@ -1,5 +1,7 @@
 package io.nereid.watchtower.history;
 
+import io.nereid.runtime.disk.FileIdentity;
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.BlockTopics;
 import io.nereid.peer.watchtower.QueryTopics;
@@ -95,6 +97,10 @@ public final class WatchtowerStore implements History {
                     topology,
                     log,
                     chains,
+                    new AtomicFile(
+                        environment.disk(),
+                        "process-numbers",
+                        new FileIdentity(genesis.computeNetworkId(), "watchtower")),
                     keyGeneration));
     this.context =
         new StoreContext(

@@ -195,7 +195,8 @@ class PayoutComparisonTest {
           isAwaitingBackfill,
           isAwaitingBackfill,
           false,
-          true);
+          true,
+          List.of());
     }
 
     @Override

@@ -51,6 +51,7 @@ class FileFaultTest {
           INDEX_RUN,
           "/index/manifest",
           "/index/manifest-copy",
+          "/process-numbers",
           "/snapshots/zone-N/N-N-N",
           "/snapshots/zone-N/manifest");
   private static final Duration REPAIR_TIME = Duration.ofSeconds(5);

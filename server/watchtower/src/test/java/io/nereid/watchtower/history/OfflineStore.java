@@ -1,5 +1,6 @@
 package io.nereid.watchtower.history;
 
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.peer.api.Route;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.block.SignedHeader;
@@ -57,6 +58,7 @@ final class OfflineStore implements History {
                   topology,
                   log,
                   replayed,
+                  new AtomicFile(disk, "process-numbers"),
                   1);
             });
   }

@@ -19,7 +19,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * never hears the new one, which recovers from the leader.
  */
 class ReplacedProcessTest {
-  private static final String JOURNAL = "journal/bug-replaced-watchtower-still-runs.md";
   private static final Duration PROPAGATION_TIME = Duration.ofSeconds(2);
 
   private final StoreFixture fixture = new StoreFixture(1);
@@ -47,13 +46,11 @@ class ReplacedProcessTest {
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void oldProcessSupportsNoCutBeforeTheNewKeyIsRegistered() {
     assertOldSideSupportsNoCutBelowAReleasedBlock();
   }
 
   @Test
-  @ExpectedToFail(value = JOURNAL, withExceptions = AssertionError.class)
   void peerReleasesNoBlockThatOnlyTheOldProcessAlsoHolds() {
     simulation.getNetwork().partition(List.of(leader.host), newSide);
     fixture.moveAddress(oldHost);

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.history.endpoint;
 
+import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -59,15 +60,16 @@ public final class ReadBarrier {
    * the recovery, after which the peers form no new quorum with an earlier process.
    */
   private void requestConfirmation(NodeId peer) {
-    if (!archive.getState().recovery().isWitness()) {
-      scheduleConfirmation(peer);
-    } else if (!archive.getState().recovery().isReadWitness()) {
+    ZoneState.Recovery recovery = archive.getState().recovery();
+    if (!recovery.isWitness() || recovery.isReadWitness()) {
+      scheduleConfirmation(peer); // A process that is superseded recovers again.
+    } else {
       client.queryRecoveredHead(
           peer,
           archive.getZone(),
           head -> {
             if (head != null) {
-              acceptor.receiveWitnessHeight(archive.getZone(), peer, head.height());
+              acceptor.receiveWitnessHeight(archive.getZone(), peer, head.height(), recovery);
             }
             scheduleConfirmation(peer);
           });

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.history.read;
 
+import java.util.List;
 import io.nereid.peer.watchtower.BlockId;
 
 /**
@@ -14,6 +15,7 @@ import io.nereid.peer.watchtower.BlockId;
  * @param awaitingBackfill it is recovering, and the zone is not sealed or a peer may offer more
  * @param outdated the zone is sealed, and a peer that is in contact has released more of it
  * @param ledgerFresh a fresh ledger head arrived within half a challenge window
+ * @param incarnations for each of the zone's watchtowers, the number of its newest process, or 0
  */
 public record ArchiveStatus(
     int zone,
@@ -26,4 +28,5 @@ public record ArchiveStatus(
     boolean recovering,
     boolean awaitingBackfill,
     boolean outdated,
-    boolean ledgerFresh) {}
+    boolean ledgerFresh,
+    List<Long> incarnations) {}

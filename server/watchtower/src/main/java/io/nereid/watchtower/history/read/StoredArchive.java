@@ -80,7 +80,8 @@ public final class StoredArchive implements ZoneArchive {
         state.recovery().isRecovering(),
         state.recovery().isAwaitingBackfill(),
         state.recovery().isOutdated(),
-        isLedgerFresh());
+        isLedgerFresh(),
+        state.recovery().incarnations());
   }
 
   @Override
