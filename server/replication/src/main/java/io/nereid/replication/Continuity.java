@@ -2,7 +2,6 @@ package io.nereid.replication;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.membership.Membership;
-import io.nereid.runtime.membership.ProcessNumbers;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

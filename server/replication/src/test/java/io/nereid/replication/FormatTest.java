@@ -23,7 +23,9 @@ class FormatTest {
                     .codec()
                     .encode(
                         new PeerSessions.Packet(
-                            new Hash(0, 0, 0, 1), new ProcessNumbers(List.of(5L, 6L, 7L)), append))))
+                            new Hash(0, 0, 0, 1),
+                            new ProcessNumbers(List.of(5L, 6L, 7L)),
+                            append))))
         .isEqualTo(
             parse(
                 "01"

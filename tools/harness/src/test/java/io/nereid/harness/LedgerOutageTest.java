@@ -1,6 +1,5 @@
 package io.nereid.harness;
 
-import io.nereid.protocol.ledger.Claim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.ledger.LedgerTopics;
@@ -11,6 +10,7 @@ import io.nereid.protocol.block.Leaves;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitSegment;
+import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.OperatorOrder;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.http.HttpResponse;
@@ -26,7 +26,6 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes restart while the ledger is down. The watchtowers' leases last 50 s. */
 class LedgerOutageTest extends ZoneFixture {
@@ -228,7 +227,9 @@ class LedgerOutageTest extends ZoneFixture {
     watchtowers.getFirst().restart();
     simulation.runFor(Duration.ofSeconds(3));
 
-    assertThat(watchtowers).filteredOn(LedgerOutageTest::isActive).isEqualTo(watchtowers.subList(1, 3));
+    assertThat(watchtowers)
+        .filteredOn(LedgerOutageTest::isActive)
+        .isEqualTo(watchtowers.subList(1, 3));
   }
 
   private static boolean isActive(Host watchtower) {

@@ -1,7 +1,5 @@
 package io.nereid.cluster.operator;
 
-import java.util.Objects;
-import java.util.Collection;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.node.ClusterException;
@@ -14,11 +12,13 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -123,7 +123,9 @@ final class CutSelector {
                 nodes.stream()
                     .anyMatch(
                         second ->
-                            !first.equals(second) && isNamedBy(first, second) && isNamedBy(second, first)));
+                            !first.equals(second)
+                                && isNamedBy(first, second)
+                                && isNamedBy(second, first)));
   }
 
   private boolean isNamedBy(NodeId watchtower, NodeId peer) {

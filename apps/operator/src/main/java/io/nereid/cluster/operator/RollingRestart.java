@@ -64,7 +64,9 @@ public final class RollingRestart {
         .toList();
   }
 
-  /** A watchtower rejoins only with a fresh ledger head, so a working one must keep running. */
+  /**
+   * A watchtower becomes ready only with a fresh ledger head, so a working one must keep running.
+   */
   private static List<Problem> listLedgerBlockers(
       Topology topology, NetworkHealth health, String process) {
     List<NodeId> hosted = topology.listHostedNodes(process);

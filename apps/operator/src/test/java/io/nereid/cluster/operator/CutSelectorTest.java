@@ -59,7 +59,9 @@ class CutSelectorTest {
             env ->
                 env.router()
                     .addRoute(
-                        "GET", "/v1/status", (exchange, _) -> Responses.sendJson(exchange, status)));
+                        "GET",
+                        "/v1/status",
+                        (exchange, _) -> Responses.sendJson(exchange, status)));
     simulation.addZoneNode(cluster.getTopology().getNode(node), host);
     host.start();
   }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Orders the processes of each member of a quorum system, so that one which has been replaced, or whose
- * messages outlive it, is refused. It does no I/O, and is owned by its caller's thread.
+ * Orders the processes of each member of a quorum system, so that one which has been replaced, or
+ * whose messages outlive it, is refused. It does no I/O, and is owned by its caller's thread.
  *
  * <p>Every message carries {@link #getNumbers}. Its receiver passes them to {@link #runWhenKnown},
  * and then acts only if {@link #isCurrent}. A number is accepted only once it is durable, so
@@ -53,10 +53,15 @@ public final class ProcessRegistry {
    * @param stored what the disk holds, however old it is
    */
   public ProcessRegistry(
-      int localMember, int keyGeneration, ProcessNumbers stored, RandomGenerator random, Owner owner) {
+      int localMember,
+      int keyGeneration,
+      ProcessNumbers stored,
+      RandomGenerator random,
+      Owner owner) {
     if (keyGeneration < 0 || keyGeneration > ProcessNumbers.MAX_KEY_GENERATION) {
       throw new IllegalArgumentException(
-          "keyGeneration is %d, expected 0 to %d".formatted(keyGeneration, ProcessNumbers.MAX_KEY_GENERATION));
+          "keyGeneration is %d, expected 0 to %d"
+              .formatted(keyGeneration, ProcessNumbers.MAX_KEY_GENERATION));
     }
     this.keyGeneration = keyGeneration;
     this.localMember = localMember;

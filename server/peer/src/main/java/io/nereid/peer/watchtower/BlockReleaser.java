@@ -1,9 +1,9 @@
 package io.nereid.peer.watchtower;
 
-import io.nereid.peer.watchtower.ReleaseTopics.ProcessSeen;
 import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
 import io.nereid.peer.watchtower.ReleaseTopics.Notice;
 import io.nereid.peer.watchtower.ReleaseTopics.Probe;
+import io.nereid.peer.watchtower.ReleaseTopics.ProcessSeen;
 import io.nereid.peer.watchtower.ReleaseTopics.RecoveryPoint;
 import io.nereid.peer.watchtower.ReleaseTopics.Released;
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
@@ -301,7 +301,9 @@ public final class BlockReleaser {
 
   private void sendProcess(Target receiver, Target target) {
     network.send(
-        receiver.node, ReleaseTopics.NOTICES, new ProcessSeen(target.node, target.getIncarnation()));
+        receiver.node,
+        ReleaseTopics.NOTICES,
+        new ProcessSeen(target.node, target.getIncarnation()));
   }
 
   private void sendBlocks(Target target) {

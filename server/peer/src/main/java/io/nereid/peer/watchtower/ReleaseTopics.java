@@ -1,8 +1,8 @@
 package io.nereid.peer.watchtower;
 
-import io.nereid.runtime.net.NodeId;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
 import java.util.List;
 import java.util.Set;
@@ -66,8 +66,8 @@ public final class ReleaseTopics {
    *     extended
    * @param missingHeight the first block that the leader has sent or announced and that the sender
    *     has not even queued, or 0
-   * @param incarnations for each of the zone's watchtowers, the number of the newest process that the
-   *     sender knows there, or 0 if it knows none
+   * @param incarnations for each of the zone's watchtowers, the number of the newest process that
+   *     the sender knows there, or 0 if it knows none
    * @param nonce that of the {@link Probe} that this answers, or 0
    */
   public record Acknowledgement(

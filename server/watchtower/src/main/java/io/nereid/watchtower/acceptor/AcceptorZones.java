@@ -120,7 +120,8 @@ final class AcceptorZones {
     if (loan != null
         && (store.getTracker().getFence() != null
             || (loan.lease().isGranted()
-                && loan.head().getZone(zone).getGeneration() >= store.getChain().getLastGeneration()))) {
+                && loan.head().getZone(zone).getGeneration()
+                    >= store.getChain().getLastGeneration()))) {
       applyHead(zone, loan.head(), loan.head().toRegistry(), loan.lease());
     }
   }

@@ -1,12 +1,12 @@
 package io.nereid.watchtower.acceptor;
 
-import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
@@ -164,9 +164,14 @@ public final class BlockAcceptor {
   }
 
   /** Takes a read witness's answer to a query that was sent in the state {@code recovery}. */
-  public void receiveWitnessHeight(int zone, NodeId peer, long height, ZoneState.Recovery recovery) {
+  public void receiveWitnessHeight(
+      int zone, NodeId peer, long height, ZoneState.Recovery recovery) {
     loop.execute(
-        () -> zones.getStore(zone).getTracker().receiveWitnessHeight(peer, height, recovery.incarnations()));
+        () ->
+            zones
+                .getStore(zone)
+                .getTracker()
+                .receiveWitnessHeight(peer, height, recovery.incarnations()));
   }
 
   private <T> void queryZone(

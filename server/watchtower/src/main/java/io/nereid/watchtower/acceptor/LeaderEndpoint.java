@@ -1,11 +1,11 @@
 package io.nereid.watchtower.acceptor;
 
-import io.nereid.peer.watchtower.ReleaseTopics.ProcessSeen;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
 import io.nereid.peer.watchtower.ReleaseTopics.Notice;
 import io.nereid.peer.watchtower.ReleaseTopics.Probe;
+import io.nereid.peer.watchtower.ReleaseTopics.ProcessSeen;
 import io.nereid.peer.watchtower.ReleaseTopics.RecoveryPoint;
 import io.nereid.peer.watchtower.ReleaseTopics.Released;
 import io.nereid.protocol.block.SignedHeader;

@@ -6,7 +6,6 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.LeaseOffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +93,9 @@ final class LeaseLoans {
     long nowNanos = loop.nanoTime();
     long remainingNanos =
         sharedZones.stream()
-            .map(zone -> ownLease.isGranted() ? ownLease : borrowedLeases.getOrDefault(zone, Lease.NONE))
+            .map(
+                zone ->
+                    ownLease.isGranted() ? ownLease : borrowedLeases.getOrDefault(zone, Lease.NONE))
             .filter(Lease::isGranted)
             .mapToLong(lease -> Math.max(0, lease.endNanos() - nowNanos))
             .min()

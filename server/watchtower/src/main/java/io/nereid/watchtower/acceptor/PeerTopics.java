@@ -1,13 +1,13 @@
 package io.nereid.watchtower.acceptor;
 
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.ledger.LedgerHead;
-import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.ledger.LedgerHead;
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.Topic;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages between watchtowers that share a zone. */
 public final class PeerTopics {

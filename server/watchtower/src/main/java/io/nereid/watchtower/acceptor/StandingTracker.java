@@ -114,7 +114,9 @@ final class StandingTracker {
     }
   }
 
-  /** Returns the number of the process that holds the slot of {@code watchtower}, or 0 if unknown. */
+  /**
+   * Returns the number of the process that holds the slot of {@code watchtower}, or 0 if unknown.
+   */
   long getSlotIncarnation(NodeId watchtower) {
     return context.incarnations().getIncarnation(watchtower, getSlotGeneration(watchtower));
   }

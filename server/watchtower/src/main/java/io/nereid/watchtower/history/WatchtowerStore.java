@@ -1,7 +1,5 @@
 package io.nereid.watchtower.history;
 
-import io.nereid.runtime.disk.FileIdentity;
-import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.BlockTopics;
 import io.nereid.peer.watchtower.QueryTopics;
@@ -17,6 +15,8 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.AtomicFile;
+import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;

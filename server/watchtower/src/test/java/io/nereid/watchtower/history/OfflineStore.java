@@ -1,6 +1,5 @@
 package io.nereid.watchtower.history;
 
-import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.peer.api.Route;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.block.SignedHeader;
@@ -9,6 +8,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.PrometheusMetrics;

@@ -12,7 +12,6 @@ import io.nereid.watchtower.history.read.ZoneArchive;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Watchtower 1 is replaced, but its old process runs on with an unrevoked certificate. Watchtower 2

@@ -21,8 +21,7 @@ public final class LedgerFailovers {
    * That block follows every one that the lost copy may have committed.
    */
   public static void checkFailover(ChaosRun run, NodeId lostCopy, long lossTime) {
-    List<NodeId> survivors =
-        NodeId.LEDGER_COPIES.stream().filter(it -> !it.equals(lostCopy)).toList();
+    List<NodeId> survivors = listSurvivors(lostCopy);
     long inheritedHeight = getHeight(waitForLeader(run, survivors, 0));
     run.recordMeasurement("longest_ledger_election_ms", Waits.measureMillis(lossTime));
     waitForLeader(run, survivors, inheritedHeight + 1);
@@ -35,6 +34,16 @@ public final class LedgerFailovers {
         "LedgerFailover",
         "the ledger's next block came after %d ms, expected at most %d"
             .formatted(millis, MAX_FAILOVER_MILLIS));
+  }
+
+  /** Waits until a survivor of {@code lostCopy} has made a new block. */
+  public static void waitForNextBlock(ChaosRun run, NodeId lostCopy) {
+    List<NodeId> survivors = listSurvivors(lostCopy);
+    waitForLeader(run, survivors, getHeight(waitForLeader(run, survivors, 0)) + 1);
+  }
+
+  private static List<NodeId> listSurvivors(NodeId lostCopy) {
+    return NodeId.LEDGER_COPIES.stream().filter(it -> !it.equals(lostCopy)).toList();
   }
 
   private static NodeStatus waitForLeader(ChaosRun run, List<NodeId> copies, long minHeight) {

@@ -10,6 +10,7 @@ import io.nereid.testkit.chaos.fault.Dust;
 import io.nereid.testkit.chaos.fault.HotZone;
 import io.nereid.testkit.chaos.fault.LastingFaults;
 import io.nereid.testkit.chaos.fault.LostSite;
+import io.nereid.testkit.chaos.fault.LostSiteCrash;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
 import io.nereid.testkit.chaos.fault.Overload;
 import io.nereid.testkit.chaos.fault.Procedures;
@@ -70,6 +71,10 @@ public final class Scenarios {
             "lost-site",
             "Silences each of three sites. Zones resume in 1 s, the ledger in 10 s; p99 at most doubles.",
             new LostSite()),
+        new Definition(
+            "lost-site-crash",
+            "While a site is silent, a second loses power, and also its disks. Zones resume in 15 s.",
+            new LostSiteCrash()),
         new Definition(
             "rolling-restart",
             "Restarts every process as 'operator restart' does. No payment fails.",

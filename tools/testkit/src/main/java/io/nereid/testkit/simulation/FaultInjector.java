@@ -242,7 +242,8 @@ final class FaultInjector {
         context.drawDuration(getRemainingTime()),
         () -> {
           context.coverage().increment("site.overlapping_failures");
-          Fault fault = context.drawElement(List.of(Fault.POWER_LOSS, Fault.OLD_DISK, Fault.EMPTY_DISK));
+          Fault fault =
+              context.drawElement(List.of(Fault.POWER_LOSS, Fault.OLD_DISK, Fault.EMPTY_DISK));
           for (Host second : Sites.drawSecondFailure(context, site)) {
             if (fault == Fault.POWER_LOSS) {
               holdHost(fault, second, second::losePower);

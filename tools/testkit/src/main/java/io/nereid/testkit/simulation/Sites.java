@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Places each server in the site of its index modulo 3. A single ledger or gateway is in none, and so is a
- * watchtower that shares a zone with an earlier one of that site.
+ * Places each server in the site of its index modulo 3. A single ledger or gateway is in none, and
+ * so is a watchtower that shares a zone with an earlier one of that site.
  */
 final class Sites {
   static final int COUNT = 3;
@@ -42,7 +42,9 @@ final class Sites {
     return hosts;
   }
 
-  /** Draws another site than {@code lostSite}: its replicas, its watchtowers, both, or all of it. */
+  /**
+   * Draws another site than {@code lostSite}: its replicas, its watchtowers, both, or all of it.
+   */
   static List<Host> drawSecondFailure(RunContext context, int lostSite) {
     int site = (lostSite + 1 + context.getRandom().nextInt(COUNT - 1)) % COUNT;
     Set<NodeId.Role> roles = context.drawElement(FAILING_ROLES);

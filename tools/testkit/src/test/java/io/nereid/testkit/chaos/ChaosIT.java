@@ -34,6 +34,7 @@ class ChaosIT {
         "degraded-restart",
         "kill-gateway",
         "lost-site",
+        "lost-site-crash",
         "rolling-restart",
         "move-replica",
         "drain-watchtower",

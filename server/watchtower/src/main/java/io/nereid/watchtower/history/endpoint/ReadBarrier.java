@@ -1,12 +1,12 @@
 package io.nereid.watchtower.history.endpoint;
 
-import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.BlockAcceptor;
+import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.history.read.StoredArchive;
 import java.time.Duration;

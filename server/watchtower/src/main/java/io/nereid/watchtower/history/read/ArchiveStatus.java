@@ -1,7 +1,7 @@
 package io.nereid.watchtower.history.read;
 
-import java.util.List;
 import io.nereid.peer.watchtower.BlockId;
+import java.util.List;
 
 /**
  * The state of one zone in one watchtower.

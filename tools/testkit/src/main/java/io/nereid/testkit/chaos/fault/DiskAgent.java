@@ -92,12 +92,18 @@ public final class DiskAgent {
   }
 
   static void callWithPath(CodeBuilder code, Class<?> agent, String method) {
+    callWithPath(code, agent, method, "Ljava/nio/ByteBuffer;J", "I");
+  }
+
+  /** Passes the channel, the call's own parameters and the file's path to {@code method}. */
+  static void callWithPath(
+      CodeBuilder code, Class<?> agent, String method, String parameterTypes, String returnType) {
     code.aload(0).getfield(ClassDesc.of(FILE_CLASS), "path", ClassDesc.of(Path.class.getName()));
     callAgent(
         code,
         agent,
         method,
-        "(Ljava/nio/channels/FileChannel;Ljava/nio/ByteBuffer;JLjava/nio/file/Path;)I");
+        "(Ljava/nio/channels/FileChannel;" + parameterTypes + "Ljava/nio/file/Path;)" + returnType);
   }
 
   private static void callAgent(

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * the ledger's leader is always in the lost site.
  */
 public final class LostSite extends RepeatedFault {
-  private static final int SITE_COUNT = 3;
+  static final int SITE_COUNT = 3;
   private static final long MAX_FAILOVER_MILLIS = 1_000;
   private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
 
@@ -44,17 +44,9 @@ public final class LostSite extends RepeatedFault {
     ChaosRun run = round.run();
     LocalCluster cluster = run.getCluster();
     int site = round.variant() % SITE_COUNT;
-    Topology topology = cluster.getClientConfig().topology();
     long usualP99 = LoadPhases.measureLatency(run, "p99_before_ms");
     NodeId ledgerLeader = LedgerFailovers.waitForLeader(run);
-    List<NodeId> processes =
-        cluster.listProcesses().stream()
-            .filter(
-                node ->
-                    node.role() == NodeId.Role.LEDGER
-                        ? node.equals(ledgerLeader)
-                        : getSite(topology, node) == site)
-            .toList();
+    List<NodeId> processes = listProcesses(cluster, site, ledgerLeader);
     try (var _ = run.beginFault("lose-site", processes)) {
       processes.parallelStream().forEach(cluster::pause);
       long lossTime = System.nanoTime();
@@ -76,6 +68,18 @@ public final class LostSite extends RepeatedFault {
     }
     checkLatency(run, "p99_during_return_ms", usualP99);
     run.waitUntilChecksPass();
+  }
+
+  /** Returns the processes of {@code site}, whose copy of the ledger is {@code ledgerCopy}. */
+  static List<NodeId> listProcesses(LocalCluster cluster, int site, NodeId ledgerCopy) {
+    Topology topology = cluster.getClientConfig().topology();
+    return cluster.listProcesses().stream()
+        .filter(
+            node ->
+                node.role() == NodeId.Role.LEDGER
+                    ? node.equals(ledgerCopy)
+                    : getSite(topology, node) == site)
+        .toList();
   }
 
   private static int getSite(Topology topology, NodeId node) {
