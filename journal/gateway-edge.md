@@ -61,3 +61,7 @@ over 40 ms, and Linux cannot raise that limit, so those fall only with the laten
 
 At 5,000 credits a second it fell 27 s behind. It buffered 1,024 credits, which is 200 ms, and then read one page of 500 for each round trip of over 100 ms, so it could not catch up. Many of those pages also failed.
 It now buffers 8,192 and reads four pages at a time. This was derived from the limits, and not reproduced on one machine.
+
+## The question for separate machines
+
+Do the polling and the wait of reads for a frame pay for their latency, counting the tunnel's CPU, and what does a surge of three times the load cost?

@@ -86,6 +86,16 @@ class GatewayIT {
   }
 
   @Test
+  void completesTheSampleVisitsOfItsWarmUp() throws Exception {
+    Path log = Path.of(cluster.getNode(GATEWAY).log());
+    while (!Files.readString(log).contains("Warmed up")) {
+      Thread.sleep(100);
+    }
+
+    assertThat(Files.readString(log)).containsPattern(": [1-9]\\d* sample visits succeeded and 0 failed");
+  }
+
+  @Test
   void servesMoreStreamsThanABrowserHasConnectionsOverHttp2() throws Exception {
     SigningKey key = SigningKey.generate(new SplittableRandom(1));
     Address channel = new Address(0, key.getPublicKey());

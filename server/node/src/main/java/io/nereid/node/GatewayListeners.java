@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,13 +47,18 @@ final class GatewayListeners implements HttpListeners {
   private static final int WORKERS_PER_LOOP = 2;
 
   private static final int RELOADS_PER_KEY_ROTATION = 600;
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A gateway that only this machine can reach is for development, where a quick start counts. */
+  private static final Duration LOCAL_WARM_UP_TIMEOUT =
+      Duration.ofSeconds(2);
 
   private final NodeDirectory config;
   private final ClientConfig network;
   private final Topology.Node self;
   private final @Nullable ServerTls tls;
   private final EdgeServer edge;
-  private final Consumer<Throwable> failureHandler;
+  private final Environment env;
   private volatile List<FileTime> certificateVersion = List.of();
   private long reloadCount;
   private volatile boolean isWarm;
@@ -68,7 +74,7 @@ final class GatewayListeners implements HttpListeners {
       throws IOException {
     this.config = config;
     this.network = network;
-    this.failureHandler = failureHandler;
+    this.env = env;
     NodeDirectory.Settings settings = config.readSettings();
     self = network.topology().getNode(settings.name());
     tls = self.url().startsWith("https:") ? ServerTls.ofGateway(credentials) : null;
@@ -110,7 +116,13 @@ final class GatewayListeners implements HttpListeners {
     if (tls == null) {
       isWarm = true;
     } else {
-      GatewayWarmUp.start(self.url(), network, failureHandler, () -> isWarm = true);
+      boolean isLocal = new InetSocketAddress(bindAddress, 0).getAddress().isLoopbackAddress();
+      GatewayWarmUp.start(
+          env,
+          network,
+          isLocal ? LOCAL_WARM_UP_TIMEOUT : WARM_UP_TIMEOUT,
+          edge::hasLoad,
+          () -> isWarm = true);
     }
   }
 

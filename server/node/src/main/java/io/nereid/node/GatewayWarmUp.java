@@ -1,152 +1,234 @@
 package io.nereid.node;
 
-import io.nereid.protocol.api.ChannelView;
-import io.nereid.protocol.api.Outcome;
-import io.nereid.protocol.api.StatePage;
-import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.block.BlockHeader;
-import io.nereid.protocol.block.SignedHeader;
-import io.nereid.protocol.channel.CreditOpening;
-import io.nereid.protocol.channel.CreditState;
-import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.channel.StateOpening;
-import io.nereid.protocol.channel.Totals;
-import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.codec.Decoder;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.nereid.gateway.GatewayNode;
+import io.nereid.gateway.GatewayOptions;
+import io.nereid.protocol.api.CompactPage;
+import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.evidence.Countersignature;
-import io.nereid.protocol.evidence.CreditEvidence;
-import io.nereid.protocol.evidence.CreditRecord;
-import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.evidence.Inclusion;
-import io.nereid.protocol.evidence.Receipt;
-import io.nereid.protocol.evidence.StateEvidence;
-import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.protocol.json.JsonTranscoder;
+import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.Router;
+import io.nereid.runtime.metrics.PrometheusMetrics;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.runtime.netty.EdgeServer;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
+import io.nereid.runtime.netty.ServerTls;
+import io.nereid.runtime.tls.CertificateAuthority;
+import io.nereid.runtime.tls.Pem;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Runs a gateway's code until it is compiled, with connections to its own listener and a sample
- * payment that goes nowhere. A cold gateway serves a fraction of its share of the load for seconds.
+ * Gets a gateway's code compiled before its clients come: it sends sample visits to a private
+ * gateway in this process, whose peers are a {@link SampleNetwork} (journal/gateway-edge.md). Owned
+ * by its own loop.
  */
 final class GatewayWarmUp {
-  private static final int VISIT_COUNT = 2_000;
-  private static final int PARALLEL_VISITS = 4;
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayWarmUp.class);
+  private static final String HOST = "127.0.0.1";
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-  private final String url;
+  /** Leaves most of a core to the compiler, which is the bottleneck. */
+  private static final Duration VISIT_INTERVAL = Duration.ofMillis(2);
+
+  /** After a restart of all gateways, a load balancer has no other to use meanwhile. */
+  private static final Duration MAX_UNREADY_TIME = Duration.ofSeconds(10);
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** One compilation, which counts only at its end, can take seconds. */
+  private static final int MAX_IDLE_CHECKS = 10;
+
+  private static final int MAX_OPEN_VISITS = 16;
+  private static final int VISITS_PER_PAGE = 3;
+  private static final int VISITS_PER_STREAM = 5;
+
   private final NettyEventLoop loop;
+  private final String url;
   private final Supplier<NettyHttpClient> clientFactory;
-  private final List<Record> samples = createSamples();
-  private final Runnable onDone;
-  private int visitCount;
-  private boolean isDone;
+  private final HttpRequest payment;
+  private final HttpRequest channelRead;
+  private final HttpRequest pageRead;
+  private final HttpRequest streamRead;
+  private NettyHttpClient merchant;
+  private int startedCount;
+  private int openCount;
+  private final AtomicInteger completedCount = new AtomicInteger();
+ private final AtomicInteger failedCount = new AtomicInteger();
 
-  private GatewayWarmUp(String url, ClientConfig network, NettyEventLoop loop, Runnable onDone) {
-    this.url = url;
-    this.loop = loop;
-    this.clientFactory =
-        NettyHttpClient.createIsolatedFactory(loop, network.caCertificate(), Runnable::run);
-    this.onDone = onDone;
+  /**
+   * Runs a warm-up on a thread of its own, until the compiler is idle, {@code timeout} has passed
+   * or real clients compile the same code, which {@code hasClients} tells.
+   *
+   * @param onReady runs at the end, or after {@link #MAX_UNREADY_TIME}, and maybe again
+   */
+  static void start(
+      Environment real,
+      ClientConfig network,
+      Duration timeout,
+      BooleanSupplier hasClients,
+      Runnable onReady) {
+    Runnable task =
+        () -> {
+          try (NettyEventLoop loop =
+              NettyEventLoop.start("warm-up", 1, GatewayWarmUp::logFailure)) {
+            new GatewayWarmUp(loop, real, network).run(timeout, hasClients, onReady);
+          } catch (RuntimeException e) {
+            logFailure(e);
+          } finally {
+            onReady.run();
+          }
+        };
+    Thread.ofPlatform().name("warm-up").daemon().start(task);
   }
 
-  static void start(
-      String url, ClientConfig network, Consumer<Throwable> failureHandler, Runnable onDone) {
-    NettyEventLoop loop = NettyEventLoop.start("warm-up", 1, failureHandler);
-    loop.execute(
-        () -> {
-          GatewayWarmUp warmUp = new GatewayWarmUp(url, network, loop, onDone);
-          loop.schedule(TIMEOUT, warmUp::finish);
-          for (int i = 0; i < PARALLEL_VISITS; i++) {
-            warmUp.startVisit();
-          }
-        });
+  private GatewayWarmUp(NettyEventLoop loop, Environment real, ClientConfig network) {
+    this.loop = loop;
+    Instant now = Instant.now();
+    CertificateAuthority authority = CertificateAuthority.generate(now);
+    NodeId name = real.network().getLocalNode();
+    ServerTls tls =
+        ServerTls.ofGateway(authority.issue(name, List.of(HOST), now, Duration.ofDays(1)));
+    Router router = new Router();
+    Environment env =
+        new Environment(
+            loop,
+            new SampleNetwork(loop, name),
+            real.disk(),
+            new Router(),
+            new PrometheusMetrics());
+
+    loop.runAndWait(
+        () ->
+            GatewayNode.start(
+                    env,
+                    network.genesis(),
+                    network.topology(),
+                    GatewayOptions.DEFAULT,
+                    () -> true,
+                    () -> false)
+                .addFront(loop, router));
+    EdgeServer server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> false);
+    url =
+        "https://" + HOST + ":" + server.listenForVisits(new InetSocketAddress(HOST, 0)).getPort();
+    clientFactory =
+        NettyHttpClient.createIsolatedFactory(
+            loop, Pem.encode(authority.getCertificate()), Runnable::run);
+    merchant = clientFactory.get();
+
+    Bytes submission = new Bytes(Json.encode(SampleNetwork.createSubmission()));
+    payment =
+        new HttpRequest(
+            "POST",
+            "/v1/transfers",
+            Map.of(),
+            Map.of("content-type", "application/json"),
+            submission);
+    ReadAuthorization.Request scope =
+        new ReadAuthorization.Request(
+            network.genesis().computeNetworkId(),
+            SampleNetwork.CHANNEL,
+            now.toEpochMilli() + ReadAuthorization.MAX_LIFETIME_MILLIS);
+    String token = ReadAuthorization.sign(scope, SampleNetwork.KEY, null).toHeader();
+    channelRead = createRead("", Map.of(), token, "application/json");
+    pageRead =
+        createRead("/states", Map.of("from", "1", "limit", "10"), token, CompactPage.CONTENT_TYPE);
+    streamRead = createRead("/credits/stream", Map.of("from", "1"), token, "application/x-ndjson");
+  }
+
+  private void run(Duration timeout, BooleanSupplier hasClients, Runnable onReady) {
+    loop.execute(() -> loop.scheduleRepeating(VISIT_INTERVAL, this::startVisit));
+    long startTime = System.nanoTime();
+    Duration elapsed = Duration.ZERO;
+    int idleCount = 0;
+    while (idleCount < MAX_IDLE_CHECKS
+        && elapsed.compareTo(completedCount.get() == 0 ? MAX_UNREADY_TIME : timeout) < 0
+        && !hasClients.getAsBoolean()) {
+      long priorMillis = readCompilerMillis();
+      LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+      idleCount =
+          readCompilerMillis() - priorMillis < CHECK_INTERVAL.toMillis() / 20 ? idleCount + 1 : 0;
+      elapsed = Duration.ofNanos(System.nanoTime() - startTime);
+      if (elapsed.compareTo(MAX_UNREADY_TIME) >= 0) {
+        onReady.run();
+      }
+    }
+    LOG.info(
+        "Warmed up in {} ms: {} sample visits succeeded and {} failed",
+        elapsed.toMillis(), completedCount.get(), failedCount.get());
+  }
+
+  private static long readCompilerMillis() {
+    return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+  }
+
+  /** The gateway works without its warm-up. */
+  private static void logFailure(Throwable failure) {
+    LOG.error("The warm-up failed", failure);
   }
 
   private void startVisit() {
-    if (isDone || ++visitCount > VISIT_COUNT) {
-      finish();
+    if (openCount == MAX_OPEN_VISITS) {
       return;
     }
-    samples.forEach(sample -> transcode(sample.getClass(), sample));
-    NettyHttpClient client = clientFactory.get();
-    client.fetch(
+    openCount++;
+    if (startedCount++ % VISITS_PER_STREAM == 0) {
+      merchant.close();
+      merchant = clientFactory.get();
+      merchant.fetch(url, streamRead, REQUEST_TIMEOUT, _ -> {}, _ -> {});
+    }
+    sendRequests(
+        clientFactory.get(),
+        startedCount % VISITS_PER_PAGE == 0
+            ? List.of(channelRead, payment, channelRead, pageRead)
+            : List.of(channelRead, payment, channelRead));
+  }
+
+  private void sendRequests(NettyHttpClient shopper, List<HttpRequest> requests) {
+    if (requests.isEmpty()) {
+      endVisit(shopper, completedCount);
+      return;
+    }
+    shopper.fetch(
         url,
-        HttpRequest.ofGet("/v1/time"),
-        TIMEOUT,
-        _ -> {
-          client.close();
-          startVisit();
+        requests.getFirst(),
+        REQUEST_TIMEOUT,
+        response -> {
+          if (response.status() == 200) {
+            sendRequests(shopper, requests.subList(1, requests.size()));
+          } else {
+ endVisit(shopper, failedCount);
+          }
         },
-        _ -> finish());
+        _ -> endVisit(shopper, failedCount));
   }
 
-  private void finish() {
-    if (!isDone) {
-      isDone = true;
-      onDone.run();
-      loop.close();
-    }
+  private void endVisit(NettyHttpClient shopper, AtomicInteger counter) {
+ counter.incrementAndGet();
+    shopper.close();
+    openCount--;
   }
 
-  private static <T> void transcode(Class<T> type, Object sample) {
-    Codec<T> codec = Codec.of(type);
-    byte[] binary = codec.encode(type.cast(sample));
-    codec.decode(binary);
-    byte[] json = JsonTranscoder.transcode(type, new Decoder(binary));
-    if (type == Submission.class) {
-      Json.decode(json, type);
-    }
-  }
-
-  private static List<Record> createSamples() {
-    SigningKey key = new SigningKey(Hash.ZERO);
-    Address channel = new Address(0, key.getPublicKey());
-    Totals totals = new Totals(Int128.of(1), Int128.of(1), Int128.of(1));
-    StateOpening opening = new StateOpening(totals, Hash.ZERO);
-    SignedTransfer transfer =
-        SignedTransfer.sign(
-            Transfer.create(
-                Hash.ZERO,
-                channel,
-                new Address(1, key.getPublicKey()),
-                1,
-                1,
-                Hash.ZERO,
-                1,
-                "sample",
-                opening),
-            key);
-    Inclusion inclusion =
-        new Inclusion(
-            new SignedHeader(
-                new BlockHeader(Hash.ZERO, 0, 0, 1, Hash.ZERO, 1, 1, 1, 2, Hash.ZERO, Hash.ZERO),
-                transfer.signature()),
-            0,
-            List.of(Hash.ZERO));
-    DebitEvidence debit = new DebitEvidence(transfer, 1, inclusion);
-    Countersignature credit = new Countersignature(Hash.ZERO, inclusion);
-    CreditState creditState =
-        new CreditState(
-            channel, Hash.ZERO, 1, new CreditOpening(1, Hash.ZERO, 1, totals, Hash.ZERO));
-    return List.of(
-        new Submission(transfer, opening),
-        new ChannelView(channel, 1, Hash.ZERO, 1, Hash.ZERO, totals, Int128.of(1), false, 1, 1),
-        new Outcome.Final(new Receipt(debit, credit)),
-        new StatePage(List.of(StateRecord.ofFinal(new StateEvidence(debit, opening), credit)), 1),
-        new CreditRecord(
-            new CreditEvidence(creditState, inclusion), CreditRecord.Source.PAYMENT, debit));
+  private static HttpRequest createRead(
+      String suffix, Map<String, String> query, String token, String accept) {
+    return new HttpRequest(
+        "GET",
+        "/v1/channels/" + SampleNetwork.CHANNEL + suffix,
+        query,
+        Map.of("authorization", token, "accept", accept),
+        Bytes.EMPTY);
   }
 }

@@ -19,7 +19,7 @@ final class AcceptPacer {
 
   private final double targetSaturation;
   private final double minRate;
-  private double acceptRate;
+  private volatile double acceptRate;
   private long windowAcceptCount;
   private int remainingWindowCount;
 
@@ -43,13 +43,20 @@ final class AcceptPacer {
     return intervalNanos > 0 && dueTime - now > MAX_BURST_NANOS;
   }
 
+  /** Returns the recent connections a second. Thread-safe. */
+  double getAcceptRate() {
+    return acceptRate;
+  }
+
   boolean isLimiting() {
     return intervalNanos > 0;
   }
 
   /** {@code saturation} must be smoothed as {@link LoopBalancer} does, like the rate here. */
   void endWindow(long windowNanos, double saturation) {
-    acceptRate += LoopBalancer.SMOOTHING * (windowAcceptCount * 1e9 / windowNanos - acceptRate);
+    double priorRate = acceptRate;
+    acceptRate =
+        priorRate + LoopBalancer.SMOOTHING * (windowAcceptCount * 1e9 / windowNanos - priorRate);
     windowAcceptCount = 0;
     if (saturation >= (isLimiting() ? CALM_SHARE_OF_TARGET : 1) * targetSaturation) {
       remainingWindowCount = CALM_WINDOW_COUNT;

@@ -120,6 +120,12 @@ public final class EdgeServer {
     return balancer.getSaturation() >= BUSY_SATURATION;
   }
 
+  /** Returns true while a listener admits many connections. Thread-safe. */
+  public boolean hasLoad() {
+    return api.pacer.getAcceptRate() >= MIN_API_RATE
+        || streams.pacer.getAcceptRate() >= MIN_API_RATE;
+  }
+
   /** Stops listening, ends the streams, and completes once every other request is answered. */
   public CompletableFuture<Void> drain() {
     return CompletableFuture.allOf(api.drain(), streams.drain());

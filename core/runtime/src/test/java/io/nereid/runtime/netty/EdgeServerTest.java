@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.Semaphore;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
@@ -41,7 +42,9 @@ class EdgeServerTest {
 
   private final NettyEventLoop loop = fixture.startLoop();
   private final BlockingQueue<HttpExchange> heldExchanges = new LinkedBlockingQueue<>();
-  private volatile boolean isProxyTrusted;
+  private final ServerTls tls =
+        ServerTls.ofGateway(NettyFixture.issue(AUTHORITY, NodeId.ofGateway(0), "127.0.0.1"));
+        private volatile boolean isProxyTrusted;
   private EdgeServer server;
   private int port;
 
@@ -62,8 +65,7 @@ class EdgeServerTest {
           exchange.write("line\n".getBytes(ISO_8859_1));
           heldExchanges.add(exchange);
         });
-    ServerTls tls =
-        ServerTls.ofGateway(NettyFixture.issue(AUTHORITY, NodeId.ofGateway(0), "127.0.0.1"));
+    
     server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> isProxyTrusted);
     port = server.listenForVisits(ANY_PORT).getPort();
   }
@@ -180,6 +182,55 @@ class EdgeServerTest {
 
     isLoaded.set(false);
     waitUntil(() -> !server.isBusy());
+  }
+
+  @Test
+  void givesNoConnectionToALoopWhoseInputIsBacklogged() throws Exception {
+    NettyEventLoop secondLoop = fixture.startLoop();
+    Semaphore slowPermits = new Semaphore(2);
+    Router router = new Router();
+    router.addRoute("GET", "/loop", (it, _) -> Responses.sendJson(it, loop.isLoopThread() ? "first" : "second"));
+    router.addRoute(
+        "GET",
+        "/slow",
+        (_, _) -> {
+          slowPermits.acquireUninterruptibly();
+          LockSupport.parkNanos(30_000_000);
+        });
+    port =
+        new EdgeServer(List.of(new EdgeServer.Loop(loop, router), new EdgeServer.Loop(secondLoop, router)), tls, _ -> false)
+            .listenForVisits(ANY_PORT)
+            .getPort();
+    List<SSLSocket> slowClients = new ArrayList<>();
+    while (slowClients.size() < 4) {
+      SSLSocket socket = sendRequest("GET /loop HTTP/1.1");
+      byte[] response = new byte[1_024];
+      if (new String(response, 0, socket.getInputStream().read(response), ISO_8859_1).endsWith("\"second\"")) {
+        slowClients.add(socket);
+      } else {
+        socket.close();
+      }
+    }
+
+    // Two slow requests make the others wait, and the third stops the loop in that state.
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    secondLoop.execute(release::join);
+    for (SSLSocket socket : slowClients) {
+      socket.getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+    }
+    release.complete(true);
+    waitUntil(slowPermits::hasQueuedThreads);
+
+    try {
+      for (int count = 0; count < 6; count++) {
+        assertThat(fetch(connect(new byte[0]), "/loop")).endsWith("\"first\"");
+      }
+    } finally {
+      slowPermits.release(slowClients.size());
+      for (SSLSocket socket : slowClients) {
+        socket.close();
+      }
+    }
   }
 
   private void occupyLoop(AtomicBoolean isLoaded) {
