@@ -92,7 +92,8 @@ class GatewayIT {
       Thread.sleep(100);
     }
 
-    assertThat(Files.readString(log)).containsPattern(": [1-9]\\d* sample visits succeeded and 0 failed");
+    assertThat(Files.readString(log))
+        .containsPattern(": [1-9]\\d* sample visits succeeded and 0 failed");
   }
 
   @Test

@@ -181,19 +181,16 @@ final class Backend {
         result.labels().forEach(reply::addLabel);
         if (result.trace() != null) {
           reply.setTrace(result.trace());
-          recordRoundTrip(sender, result.trace());
+          recordRoundTrip(result.trace());
         }
         succeed(sender, result.value());
       }
     }
 
     /** The result of a repeated call may answer any of its copies. */
-    void recordRoundTrip(NodeId sender, PaymentTrace trace) {
+    void recordRoundTrip(PaymentTrace trace) {
       if (sendCount == 1) {
-        long now = loop.nanoTime();
-        transport
-            .getQueueDelay()
-            .recordRoundTrip(sender, now - sendTime - trace.getTotalMicros() * 1_000, now);
+        transport.recordRoundTrip(loop.nanoTime() - sendTime - trace.getTotalMicros() * 1_000);
       }
     }
 

@@ -79,10 +79,6 @@ final class Backends {
     return sessions.stream().mapToInt(GroupSession::countSubscribers).sum();
   }
 
-  QueueDelayMeter getQueueDelay() {
-    return calls.getQueueDelay();
-  }
-
   PageReader getPages() {
     return pages;
   }

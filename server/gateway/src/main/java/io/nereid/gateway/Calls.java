@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Sends this gateway's items to other nodes, and matches the results. Owned by the core loop. */
 final class Calls {
@@ -27,7 +28,7 @@ final class Calls {
   private final Outbox<GatewayTopics.Request> outbox;
   private final BiConsumer<NodeId, GatewayTopics.Notice> noticeListener;
   private final SplitResult.Budget splitBudget = new SplitResult.Budget();
-  private final QueueDelayMeter queueDelay;
+  private final LongConsumer roundTripTimer;
   private final Map<Long, Listener> listeners = new HashMap<>();
 
   /** Starts at random, so that a result for an earlier process matches no call. */
@@ -41,12 +42,11 @@ final class Calls {
                 env.network()
                     .send(node, GatewayTopics.REQUESTS, new GatewayTopics.Requests(items)));
     this.noticeListener = noticeListener;
-    this.queueDelay =
-        new QueueDelayMeter(
-            env.metrics()
-                .registerTimer(
-                    "nereid_gateway_round_trip_seconds",
-                    "A payment's round trip to its zone's leader, without its time in the zone."));
+    this.roundTripTimer =
+        env.metrics()
+            .registerTimer(
+                "nereid_gateway_round_trip_seconds",
+                "A payment's round trip to its zone's leader, without its time in the zone.");
     this.nextId = env.loop().getRandom().nextLong(1L << 62);
     env.network().subscribe(GatewayTopics.RESPONSES, this::receive);
   }
@@ -55,8 +55,8 @@ final class Calls {
     return outbox;
   }
 
-  QueueDelayMeter getQueueDelay() {
-    return queueDelay;
+  void recordRoundTrip(long nanos) {
+    roundTripTimer.accept(nanos);
   }
 
   /** Returns the id of a new call, whose answers go to {@code listener} until {@link #close}. */

@@ -15,7 +15,6 @@ import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import java.net.InetAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -113,11 +112,6 @@ public final class GatewayNode {
           }
           api.dispatch(exchange);
         });
-  }
-
-  /** Returns the least queueing delay of the payments since the last call, on the core loop. */
-  public Duration takeQueueDelay() {
-    return backends.getQueueDelay().takeStandingDelay();
   }
 
   private Status getStatus() {

@@ -11,6 +11,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.EdgeServer;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.ServerTls;
@@ -50,8 +51,7 @@ final class GatewayListeners implements HttpListeners {
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(30);
 
   /** A gateway that only this machine can reach is for development, where a quick start counts. */
-  private static final Duration LOCAL_WARM_UP_TIMEOUT =
-      Duration.ofSeconds(2);
+  private static final Duration LOCAL_WARM_UP_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeDirectory config;
   private final ClientConfig network;
@@ -101,18 +101,16 @@ final class GatewayListeners implements HttpListeners {
                     () -> isWarm,
                     edge::isBusy));
     loops.forEach(it -> it.loop().runAndWait(() -> node.addFront(it.loop(), it.router())));
-    coreLoop.runAndWait(
-        () -> {
-          edge.setQueueDelaySource(node::takeQueueDelay);
-          registerMetrics(env.metrics());
-        });
+    coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
   }
 
   @Override
   public void listen(String bindAddress) {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
     edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
-    edge.listenForVisits(new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()));
+    edge.listenForVisits(
+        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
+        network.topology().listNames(NodeId.Role.GATEWAY).size() > 1);
     if (tls == null) {
       isWarm = true;
     } else {

@@ -1,6 +1,5 @@
 package io.nereid.node;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.protocol.api.CompactPage;
@@ -25,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -67,7 +67,7 @@ final class GatewayWarmUp {
   private int startedCount;
   private int openCount;
   private final AtomicInteger completedCount = new AtomicInteger();
- private final AtomicInteger failedCount = new AtomicInteger();
+  private final AtomicInteger failedCount = new AtomicInteger();
 
   /**
    * Runs a warm-up on a thread of its own, until the compiler is idle, {@code timeout} has passed
@@ -123,7 +123,10 @@ final class GatewayWarmUp {
                 .addFront(loop, router));
     EdgeServer server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> false);
     url =
-        "https://" + HOST + ":" + server.listenForVisits(new InetSocketAddress(HOST, 0)).getPort();
+        "https://"
+            + HOST
+            + ":"
+            + server.listenForVisits(new InetSocketAddress(HOST, 0), false).getPort();
     clientFactory =
         NettyHttpClient.createIsolatedFactory(
             loop, Pem.encode(authority.getCertificate()), Runnable::run);
@@ -168,7 +171,9 @@ final class GatewayWarmUp {
     }
     LOG.info(
         "Warmed up in {} ms: {} sample visits succeeded and {} failed",
-        elapsed.toMillis(), completedCount.get(), failedCount.get());
+        elapsed.toMillis(),
+        completedCount.get(),
+        failedCount.get());
   }
 
   private static long readCompilerMillis() {
@@ -210,14 +215,14 @@ final class GatewayWarmUp {
           if (response.status() == 200) {
             sendRequests(shopper, requests.subList(1, requests.size()));
           } else {
- endVisit(shopper, failedCount);
+            endVisit(shopper, failedCount);
           }
         },
         _ -> endVisit(shopper, failedCount));
   }
 
   private void endVisit(NettyHttpClient shopper, AtomicInteger counter) {
- counter.incrementAndGet();
+    counter.incrementAndGet();
     shopper.close();
     openCount--;
   }

@@ -5,23 +5,33 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A listener, and its connections that wait for their handshake. It accepts every connection at
- * once, because a full backlog in the kernel makes clients retransmit. It admits the newest first:
- * in arrival order every client would wait, and each would open a second connection
+ * A listener, and its connections that wait for their handshake. It accepts connections at once,
+ * because a full backlog in the kernel makes clients retransmit. It admits the newest first: in
+ * arrival order every client would wait, and each would open a second connection
  * (journal/gateway-overload.md). Owned by the listener's loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class AdmissionQueue {
   /** Handshakes that run together share a worker's wake-up and its caches. */
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
+  static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
 
   /** A longer queue would hold only clients that have given up. */
   private static final int MAX_WAITING_COUNT = 4_096;
 
-  /** These may wait although the server is full, since it can evict idle connections for them. */
+  /**
+   * These may wait although the server is full, since it can evict idle connections for them. In a
+   * surge, a queue of this length resets a connection before its client hedges.
+   */
   static final int MIN_WAITING_COUNT = AcceptLimit.MAX_ACCEPTS_PER_ITERATION;
+
+  /**
+   * About a quarter of the loop's time. More connections stay in the kernel, or refusing them would
+   * leave no time to serve any.
+   */
+  static final int MAX_RESETS_PER_ROUND = 16;
 
   /** The SDKs have given up by then. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
@@ -52,7 +62,10 @@ final class AdmissionQueue {
   /** Oldest first. */
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
+  private @Nullable Channel pausedListener;
   private boolean isBatching;
+  private boolean isShedding;
+  private int roundResetCount;
   private boolean isRoundScheduled;
   private long admissionTime;
   private long resetCount;
@@ -65,14 +78,19 @@ final class AdmissionQueue {
 
   /** Binds {@code address}. Must be called from outside the loop. */
   Channel listen(InetSocketAddress address, int backlog) {
-    Channel listener = Sockets.listen(loop, address, backlog, new Acceptor(this::add));
-    listener.closeFuture().addListener(_ -> resetOldest(waiters.size()));
-    return listener;
+    Channel bound = Sockets.listen(loop, address, backlog, new Acceptor(this::add));
+    bound.closeFuture().addListener(_ -> resetOldest(waiters.size()));
+    return bound;
   }
 
   /** While {@code isBatching}, connections are admitted once every {@link #ROUND_INTERVAL}. */
   void setBatching(boolean isBatching) {
     this.isBatching = isBatching;
+  }
+
+  /** While {@code isShedding}, only {@link #MIN_WAITING_COUNT} connections wait. */
+  void setShedding(boolean isShedding) {
+    this.isShedding = isShedding;
   }
 
   int countWaiting() {
@@ -86,9 +104,17 @@ final class AdmissionQueue {
 
   private void add(Channel channel) {
     waiters.addLast(new Waiter(channel, loop.nanoTime()));
-    resetOldest(
-        waiters.size()
-            - Math.clamp(server.countFreeConnections(), MIN_WAITING_COUNT, MAX_WAITING_COUNT));
+    int capacity = isShedding ? 0 : server.countFreeConnections();
+    // Two at a time, so that a long queue shrinks to a new limit.
+    int excessCount =
+        Math.clamp(
+            waiters.size() - Math.clamp(capacity, MIN_WAITING_COUNT, MAX_WAITING_COUNT), 0, 2);
+    resetOldest(excessCount);
+    roundResetCount += excessCount;
+    if (roundResetCount >= MAX_RESETS_PER_ROUND) {
+      pausedListener = channel.parent();
+      pausedListener.config().setAutoRead(false);
+    }
     if (isBatching) {
       scheduleRound();
     } else if (!isRoundScheduled) {
@@ -129,9 +155,18 @@ final class AdmissionQueue {
           ROUND_INTERVAL,
           () -> {
             isRoundScheduled = false;
+            resumeAccepting();
             admitNewest();
           });
     }
+  }
+
+  private void resumeAccepting() {
+    roundResetCount = 0;
+    if (pausedListener != null && pausedListener.isOpen()) {
+      pausedListener.config().setAutoRead(true);
+    }
+    pausedListener = null;
   }
 
   private void resetOldest(int count) {

@@ -5,7 +5,6 @@ import io.nereid.runtime.metrics.Metrics;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -13,7 +12,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +32,15 @@ public final class EdgeServer {
 
   private static final double STREAM_SATURATION = 0.75;
   private static final double BUSY_SATURATION = 0.85;
-  static final double API_SATURATION = 0.92;
+  private static final double API_SATURATION = 0.92;
 
   /** Connections a second that a saturated gateway still admits. */
   private static final int MIN_STREAM_RATE = 500;
 
   private static final int MIN_API_RATE = 100;
 
-  /** A wake-up costs more than most events do (journal/gateway-edge.md). */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
-
-  /** A loop with less work would seldom find two events in one poll. */
-  private static final double MIN_POLLING_UTILIZATION = 0.15;
+  /** A loop with less work would seldom find two connections in one round. */
+  private static final double MIN_BATCHING_UTILIZATION = 0.15;
 
   /** One loop, and the routes of its clients. */
   public record Loop(NettyEventLoop loop, Router router) {}
@@ -56,8 +51,8 @@ public final class EdgeServer {
 
   private final Listener api;
   private final Listener streams;
-  private Supplier<Duration> queueDelaySource = () -> Duration.ZERO;
-  private Duration queueDelay = Duration.ZERO;
+
+  private volatile boolean hasAlternative;
   private long windowStartTime;
 
   /** The peers in {@code proxySources} may start a connection with a PROXY protocol header. */
@@ -98,15 +93,12 @@ public final class EdgeServer {
   }
 
   /**
-   * Makes a standing queue outside the loops count as saturation. Must be called on the first loop,
-   * where {@code source} then returns the least delay since its last call.
+   * Returns the bound address. Must be called from outside the loops.
+   *
+   * @param hasAlternative whether a client that waits would also try another gateway
    */
-  public void setQueueDelaySource(Supplier<Duration> source) {
-    queueDelaySource = source;
-  }
-
-  /** Returns the bound address. Must be called from outside the loops. */
-  public InetSocketAddress listenForVisits(InetSocketAddress address) {
+  public InetSocketAddress listenForVisits(InetSocketAddress address, boolean hasAlternative) {
+    this.hasAlternative = hasAlternative;
     return api.listen(address);
   }
 
@@ -143,12 +135,8 @@ public final class EdgeServer {
         "New connections that wait for their handshake.",
         () -> api.queue.countWaiting() + streams.queue.countWaiting());
     metrics.registerGauge(
-        "nereid_gateway_queue_delay_microseconds",
-        "The least queueing delay on the round trips to the leaders, in the last 100 ms.",
-        () -> queueDelay.toNanos() / 1_000);
-    metrics.registerGauge(
         "nereid_gateway_saturation_percent",
-        "The loops' utilization, as a share of the one at which a queue forms.",
+        "The share of the loops' time in which they do not wait for events.",
         () -> Math.round(100 * balancer.getSaturation()));
   }
 
@@ -159,19 +147,12 @@ public final class EdgeServer {
   private void endWindow() {
     long windowNanos = firstLoop.nanoTime() - windowStartTime;
     windowStartTime += windowNanos;
-    queueDelay = queueDelaySource.get();
-    balancer.endWindow(windowNanos, queueDelay);
-    for (int index = 0; index < loops.size(); index++) {
-      loops.get(index).loop.setMinPollInterval(isLoaded(index) ? POLL_INTERVAL : Duration.ZERO);
-    }
+    balancer.endWindow(windowNanos);
     for (Listener listener : List.of(api, streams)) {
       listener.pacer.endWindow(windowNanos, balancer.getSaturation());
-      listener.queue.setBatching(isLoaded(0));
+      listener.queue.setBatching(balancer.getUtilization(0) >= MIN_BATCHING_UTILIZATION);
     }
-  }
-
-  private boolean isLoaded(int loopIndex) {
-    return balancer.getUtilization(loopIndex) >= MIN_POLLING_UTILIZATION;
+    api.queue.setShedding(hasAlternative && api.pacer.isLimiting());
   }
 
   private final class Listener implements AdmissionQueue.Server {

@@ -28,8 +28,6 @@ final class LoopBalancer {
   private static final double MIN_SHARE = 0.01;
 
   private final List<Loop> loops;
-  private final UtilizationCeiling ceiling = new UtilizationCeiling();
-  private double smoothedUtilization;
   private long windowConnectionCount;
   private boolean isSpreading = true;
   private int nextIndex;
@@ -53,7 +51,7 @@ final class LoopBalancer {
     return index;
   }
 
-  /** Returns the used share of the capacity, which a queue can raise above 1. Thread-safe. */
+  /** Returns the used share of the loops' capacity, from 0 to 1. Thread-safe. */
   double getSaturation() {
     return saturation;
   }
@@ -63,15 +61,15 @@ final class LoopBalancer {
     return loops.get(index).utilization;
   }
 
-  /** Must be called about every {@link #WINDOW}, whose least delay was {@code queueDelay}. */
-  void endWindow(long windowNanos, Duration queueDelay) {
+  /** Must be called about every {@link #WINDOW}. */
+  void endWindow(long windowNanos) {
     loops.forEach(loop -> loop.measureUtilization(windowNanos));
     double mean = loops.stream().mapToDouble(loop -> loop.utilization).sum() / loops.size();
     loops.forEach(loop -> loop.adjustShare(Math.max(TARGET_UTILIZATION, mean)));
     // A first loop that is full without new connections limits all others.
     double firstLoad = loops.getFirst().utilization * (1 - loops.getFirst().share);
-    smoothedUtilization += SMOOTHING * (Math.max(mean, firstLoad) - smoothedUtilization);
-    saturation = smoothedUtilization / ceiling.endWindow(queueDelay, smoothedUtilization);
+    double previous = saturation;
+    saturation = previous + SMOOTHING * (Math.max(mean, firstLoad) - previous);
     isSpreading =
         windowConnectionCount * WINDOW.toNanos() < MIN_CONNECTIONS_PER_WINDOW * windowNanos;
     windowConnectionCount = 0;

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +30,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
   private final Channel listener = queue.listen(NettyFixture.ANY_PORT, 1_024);
   private final BlockingQueue<Integer> admittedPorts = new LinkedBlockingQueue<>();
   private final List<Socket> clients = new ArrayList<>();
+  private volatile long connectEndTime;
   private volatile boolean isBacklogged = true;
   private volatile int freeConnectionCount = Integer.MAX_VALUE;
 
@@ -68,6 +70,23 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
     isBacklogged = false;
     waitUntil(() -> admittedPorts.contains(clients.getLast().getLocalPort()));
     waitUntil(() -> admittedPorts.size() + loop.call(queue::countResets) == clients.size());
+  }
+
+  @Test
+  void whileSheddingKeepsAShortQueueAndLimitsTheRateOfResets() throws Exception {
+    loop.runAndWait(() -> queue.setShedding(true));
+    connectTogether(800);
+
+    waitUntil(
+        () ->
+            loop.call(() -> queue.countResets() + queue.countWaiting() + admittedPorts.size())
+                == 800);
+
+    assertThat(loop.call(queue::countWaiting))
+        .isLessThanOrEqualTo(AdmissionQueue.MIN_WAITING_COUNT);
+    long roundCount = loop.call(queue::countResets) / AdmissionQueue.MAX_RESETS_PER_ROUND;
+    assertThat(Duration.ofNanos(System.nanoTime() - connectEndTime))
+        .isGreaterThan(AdmissionQueue.ROUND_INTERVAL.multipliedBy(roundCount / 2));
   }
 
   @Test
@@ -123,6 +142,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
               clients.add(new Socket());
               clients.getLast().connect(listener.localAddress());
             }
+            connectEndTime = System.nanoTime();
           } catch (IOException e) {
             throw new AssertionError(e);
           }

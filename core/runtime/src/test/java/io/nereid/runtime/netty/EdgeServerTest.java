@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.Semaphore;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
@@ -27,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLSocket;
@@ -43,8 +43,8 @@ class EdgeServerTest {
   private final NettyEventLoop loop = fixture.startLoop();
   private final BlockingQueue<HttpExchange> heldExchanges = new LinkedBlockingQueue<>();
   private final ServerTls tls =
-        ServerTls.ofGateway(NettyFixture.issue(AUTHORITY, NodeId.ofGateway(0), "127.0.0.1"));
-        private volatile boolean isProxyTrusted;
+      ServerTls.ofGateway(NettyFixture.issue(AUTHORITY, NodeId.ofGateway(0), "127.0.0.1"));
+  private volatile boolean isProxyTrusted;
   private EdgeServer server;
   private int port;
 
@@ -65,9 +65,9 @@ class EdgeServerTest {
           exchange.write("line\n".getBytes(ISO_8859_1));
           heldExchanges.add(exchange);
         });
-    
+
     server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> isProxyTrusted);
-    port = server.listenForVisits(ANY_PORT).getPort();
+    port = server.listenForVisits(ANY_PORT, false).getPort();
   }
 
   @Test
@@ -189,7 +189,10 @@ class EdgeServerTest {
     NettyEventLoop secondLoop = fixture.startLoop();
     Semaphore slowPermits = new Semaphore(2);
     Router router = new Router();
-    router.addRoute("GET", "/loop", (it, _) -> Responses.sendJson(it, loop.isLoopThread() ? "first" : "second"));
+    router.addRoute(
+        "GET",
+        "/loop",
+        (it, _) -> Responses.sendJson(it, loop.isLoopThread() ? "first" : "second"));
     router.addRoute(
         "GET",
         "/slow",
@@ -198,14 +201,18 @@ class EdgeServerTest {
           LockSupport.parkNanos(30_000_000);
         });
     port =
-        new EdgeServer(List.of(new EdgeServer.Loop(loop, router), new EdgeServer.Loop(secondLoop, router)), tls, _ -> false)
-            .listenForVisits(ANY_PORT)
+        new EdgeServer(
+                List.of(new EdgeServer.Loop(loop, router), new EdgeServer.Loop(secondLoop, router)),
+                tls,
+                _ -> false)
+            .listenForVisits(ANY_PORT, false)
             .getPort();
     List<SSLSocket> slowClients = new ArrayList<>();
     while (slowClients.size() < 4) {
       SSLSocket socket = sendRequest("GET /loop HTTP/1.1");
       byte[] response = new byte[1_024];
-      if (new String(response, 0, socket.getInputStream().read(response), ISO_8859_1).endsWith("\"second\"")) {
+      if (new String(response, 0, socket.getInputStream().read(response), ISO_8859_1)
+          .endsWith("\"second\"")) {
         slowClients.add(socket);
       } else {
         socket.close();

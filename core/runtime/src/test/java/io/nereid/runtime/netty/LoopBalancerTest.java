@@ -2,7 +2,6 @@ package io.nereid.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -63,7 +62,7 @@ class LoopBalancerTest {
         counts[index]++;
         busyNanos[index] += (long) (load * windowNanos / connectionCount);
       }
-      balancer.endWindow(windowNanos, Duration.ZERO);
+      balancer.endWindow(windowNanos);
     }
     return counts;
   }
