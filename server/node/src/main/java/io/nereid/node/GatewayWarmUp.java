@@ -19,6 +19,7 @@ import io.nereid.runtime.netty.ServerTls;
 import io.nereid.runtime.tls.CertificateAuthority;
 import io.nereid.runtime.tls.Pem;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -126,7 +127,9 @@ final class GatewayWarmUp {
         "https://"
             + HOST
             + ":"
-            + server.listenForVisits(new InetSocketAddress(HOST, 0), false).getPort();
+            + server
+                .listenForVisits(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), false)
+                .getPort();
     clientFactory =
         NettyHttpClient.createIsolatedFactory(
             loop, Pem.encode(authority.getCertificate()), Runnable::run);

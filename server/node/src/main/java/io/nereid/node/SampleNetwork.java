@@ -126,7 +126,8 @@ final class SampleNetwork extends MultiplexedNetwork {
   }
 
   private <M> void respond(Route request, Topic<M> topic, M message) {
-    Route route = new Route(request.destination(), request.source(), topic.id());
+    NodeId responder = request.destination();
+    Route route = new Route(responder, getLocalNode(), topic.id());
     loop.execute(() -> deliver(route, topic.codec().encode(message)));
   }
 

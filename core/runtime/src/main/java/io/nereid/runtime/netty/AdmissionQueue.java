@@ -18,9 +18,6 @@ final class AdmissionQueue {
   /** Handshakes that run together share a worker's wake-up and its caches. */
   static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
 
-  /** A longer queue would hold only clients that have given up. */
-  private static final int MAX_WAITING_COUNT = 4_096;
-
   /**
    * These may wait although the server is full, since it can evict idle connections for them. In a
    * surge, a queue of this length resets a connection before its client hedges.
@@ -28,10 +25,10 @@ final class AdmissionQueue {
   static final int MIN_WAITING_COUNT = AcceptLimit.MAX_ACCEPTS_PER_ITERATION;
 
   /**
-   * About a quarter of the loop's time. More connections stay in the kernel, or refusing them would
+   * About a third of the loop's time. More connections stay in the kernel, or refusing them would
    * leave no time to serve any.
    */
-  static final int MAX_RESETS_PER_ROUND = 16;
+  static final int MAX_RESETS_PER_ROUND = 24;
 
   /** The SDKs have given up by then. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
@@ -104,11 +101,8 @@ final class AdmissionQueue {
 
   private void add(Channel channel) {
     waiters.addLast(new Waiter(channel, loop.nanoTime()));
-    int capacity = isShedding ? 0 : server.countFreeConnections();
     // Two at a time, so that a long queue shrinks to a new limit.
-    int excessCount =
-        Math.clamp(
-            waiters.size() - Math.clamp(capacity, MIN_WAITING_COUNT, MAX_WAITING_COUNT), 0, 2);
+    int excessCount = Math.min(2, countExcess(isShedding ? 0 : server.countFreeConnections()));
     resetOldest(excessCount);
     roundResetCount += excessCount;
     if (roundResetCount >= MAX_RESETS_PER_ROUND) {
@@ -122,7 +116,13 @@ final class AdmissionQueue {
     }
   }
 
+  private int countExcess(int capacity) {
+    return Math.max(0, waiters.size() - Math.max(capacity, MIN_WAITING_COUNT));
+  }
+
   private void admitNewest() {
+    // Another listener may have taken the descriptors.
+    resetOldest(countExcess(server.countFreeConnections()));
     long now = loop.nanoTime();
     while (!waiters.isEmpty() && now - waiters.getFirst().acceptTime > MAX_WAIT.toNanos()) {
       resetOldest(1);

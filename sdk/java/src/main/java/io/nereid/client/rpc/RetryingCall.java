@@ -44,8 +44,11 @@ final class RetryingCall<T> {
    */
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
-  /** Pages are shed first and for longest, so their retries would otherwise outnumber payments. */
-  private static final int MAX_PAGE_OVERLOAD_DELAY_MILLIS = 8_000;
+  /**
+   * For pages and new connections, which are shed first and for longest. Their retries would
+   * otherwise fill a gateway's network link (journal/gateway-overload.md).
+   */
+  private static final int MAX_SHED_DELAY_MILLIS = 8_000;
 
   /**
    * A gateway that is slow to answer a handshake is likely short of CPU, and would be as slow with
@@ -61,7 +64,7 @@ final class RetryingCall<T> {
   private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(800);
 
   /** A gateway refuses a new connection by a reset, which cannot ask for a wait. */
-  private static final int RESET_DELAY_MILLIS = 250;
+  private static final int RESET_DELAY_MILLIS = 500;
 
   private final EventLoop loop;
   private final HttpClient http;
@@ -228,12 +231,9 @@ final class RetryingCall<T> {
   }
 
   /** Counts a refusal for overload, and returns the least wait after it. */
-  private int recordOverload(int requestedMillis) {
+  private int recordOverload(int requestedMillis, boolean isShed) {
     long doubled = (long) requestedMillis << Math.min(overloadCount++, Short.SIZE);
-    int maxMillis =
-        CompactPage.CONTENT_TYPE.equals(request.headers().get("accept"))
-            ? MAX_PAGE_OVERLOAD_DELAY_MILLIS
-            : MAX_OVERLOAD_DELAY_MILLIS;
+    int maxMillis = isShed ? MAX_SHED_DELAY_MILLIS : MAX_OVERLOAD_DELAY_MILLIS;
     return Math.max(requestedMillis, (int) Math.min(doubled, maxMillis));
   }
 
@@ -302,7 +302,8 @@ final class RetryingCall<T> {
     public void onFailure(IOException cause) {
       if (cause instanceof HandshakeException) {
         // Not an outage, or each client that a gateway sheds would also read the ledger's head.
-        retryAfterMillis = recordOverload(RESET_DELAY_MILLIS);
+        servers.setRefused(false);
+        retryAfterMillis = recordOverload(RESET_DELAY_MILLIS, true);
       } else if (!isSilentFor(MIN_REPORTED_SILENCE)) {
         servers.setRefused(true);
       }
@@ -320,11 +321,12 @@ final class RetryingCall<T> {
     private void handleError(ApiError error) {
       servers.setRefused(error.code() == ErrorCode.UNAVAILABLE);
       if (servers.reportError(url, error)) {
+        boolean isPage = CompactPage.CONTENT_TYPE.equals(request.headers().get("accept"));
         scheduleRetry(
             url,
             describeError(error),
             error.code() == ErrorCode.OVERLOADED
-                ? recordOverload(error.retryAfterMillis())
+                ? recordOverload(error.retryAfterMillis(), isPage)
                 : error.retryAfterMillis());
         lastServerError = lastFailure;
       } else {

@@ -84,7 +84,7 @@ class RetryingCallTest {
   void treatsAResetHandshakeAsAnOverload() {
     IOException reset = new HandshakeException(new IOException("reset"));
 
-    assertThat(measureWaitMillis(listener -> listener.onFailure(reset))).hasSizeBetween(8, 17);
+    assertThat(measureWaitMillis(listener -> listener.onFailure(reset))).hasSizeBetween(4, 6);
   }
 
   private List<Long> measureWaitMillis(int status, String retryAfter, byte[] body) {
