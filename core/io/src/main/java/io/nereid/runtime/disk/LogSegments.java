@@ -122,6 +122,14 @@ final class LogSegments {
     return Objects.requireNonNullElse(segments.floorKey(position), 0L);
   }
 
+  /**
+   * Returns whether a record at {@code later} joins the segment of the written {@code position}.
+   */
+  boolean isInOneSegment(long position, long later) {
+    long start = segments.lastKey();
+    return position >= start && later - start < segmentBytes;
+  }
+
   long findNextRecord(long position) {
     Map.Entry<Long, LogSegment> entry = segments.floorEntry(position);
     return entry == null ? segments.firstKey() : entry.getValue().findNextFrame(position);

@@ -162,6 +162,11 @@ public final class RecordLog implements AutoCloseable {
     return segments.getSegmentStart(position);
   }
 
+  /** Returns whether the record at {@code position} is durable, and in the next one's segment. */
+  public boolean isInAppendedSegment(long position) {
+    return position < durablePosition && segments.isInOneSegment(position, endPosition);
+  }
+
   /**
    * Declares the records between the end and {@code position} lost, so that no append reuses their
    * positions. Only for a log from {@link #openTolerant}, before its first append. Blocks.

@@ -1,17 +1,22 @@
 package io.nereid.watchtower.acceptor;
 
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.Entry;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
+import io.nereid.watchtower.block.BlockLocation;
+import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write side of the log that holds the blocks of all zones, so that they share each sync. Owned
@@ -21,12 +26,29 @@ import java.util.TreeSet;
  * it is a copy of one.
  */
 public final class BlockLog {
-  /** The books are stored at multiples of this height. */
-  public static final int BOOKS_INTERVAL = 64;
+  /** The books are stored at multiples of this height, if the zone has logged enough since. */
+  private static final int BOOKS_INTERVAL = 64;
+
+  /** A zone logs this much for each link between two notes of its books, which take 48. */
+  private static final int LOG_BYTES_PER_LINK = 1 << 10;
+
+  /** A checkpoint's base serves this many, which bounds what its damage takes along. */
+  private static final int MAX_BASE_USES = 256;
 
   public static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
+  /** What a zone's next records depend on. */
+  private static final class ZoneRecords {
+    /** The last checkpoint that this process has stored without a base. */
+    @Nullable DecodedBlock base;
+
+    long basePosition;
+    int baseUseCount;
+    long bytesSinceBooks;
+  }
+
   private final RecordLog log;
+  private final Map<Integer, ZoneRecords> zoneRecords = new HashMap<>();
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
   private final HistoryFeed feed;
 
@@ -64,13 +86,38 @@ public final class BlockLog {
    */
   void appendBlock(ZoneChain chain, DecodedBlock block) {
     Books books = chain.computeBooks(block.proven().getBlock());
-    chain.append(new StoredBlock(block, books, appendRecords(block)));
+    chain.append(new StoredBlock(block, books, appendRecord(block)));
   }
 
-  private long appendRecords(DecodedBlock block) {
-    long position = log.append(block.payload().array());
-    log.append(block.outlineNote().array());
-    return position;
+  private BlockLocation appendRecord(DecodedBlock block) {
+    ZoneRecords zone = getZoneRecords(block.proven().getHeader().zone());
+    List<Entry> entries = block.proven().getBlock().entries();
+    byte[] record =
+        entries.size() == 1 && entries.getFirst() instanceof Entry.Checkpoint
+            ? encodeCheckpoint(zone, block)
+            : block.record().array();
+    zone.bytesSinceBooks += record.length;
+    return BlockLocation.of(log.append(record), record);
+  }
+
+  /** An idle zone repeats its books in each epoch, so only their changes are stored. */
+  private byte[] encodeCheckpoint(ZoneRecords zone, DecodedBlock block) {
+    if (zone.base != null
+        && zone.baseUseCount++ < MAX_BASE_USES
+        && log.isInAppendedSegment(zone.basePosition)) {
+      byte[] record = BlockRecord.encodeCheckpoint(block, zone.base, zone.basePosition);
+      if (2 * record.length < block.record().size()) {
+        return record;
+      }
+    }
+    zone.base = block;
+    zone.basePosition = log.getEndPosition();
+    zone.baseUseCount = 0;
+    return block.record().array();
+  }
+
+  private ZoneRecords getZoneRecords(int zone) {
+    return zoneRecords.computeIfAbsent(zone, _ -> new ZoneRecords());
   }
 
   /** Appends {@code record}, which encodes {@code note}. It is durable after the next flush. */
@@ -87,7 +134,10 @@ public final class BlockLog {
     StoredBlock stored = chain.releaseNext();
     feed.addEvent(new LogEvent.BlockReleased(stored));
     changedZones.add(chain.getZone());
-    if (chain.getReleasedHeight() % BOOKS_INTERVAL == 0) {
+    ZoneRecords zone = getZoneRecords(chain.getZone());
+    if (chain.getReleasedHeight() % BOOKS_INTERVAL == 0
+        && zone.bytesSinceBooks >= (long) LOG_BYTES_PER_LINK * stored.books().peers().size()) {
+      zone.bytesSinceBooks = 0;
       log.append(
           new LogNote.BooksAt(chain.getZone(), chain.getReleasedHeight(), stored.books()).encode());
     }
@@ -120,7 +170,7 @@ public final class BlockLog {
 
   void moveUnreleasedBlocks(long position) {
     for (ZoneChain chain : chains.values()) {
-      if (chain.listUnreleased(0).stream().anyMatch(stored -> stored.position() < position)) {
+      if (chain.listUnreleased(0).stream().anyMatch(stored -> stored.getPosition() < position)) {
         moveBlocks(chain);
       }
     }
@@ -136,7 +186,7 @@ public final class BlockLog {
 
   private void moveBlocks(ZoneChain chain) {
     for (StoredBlock stored : List.copyOf(chain.listUnreleased(0))) {
-      chain.moveUnreleased(stored.block().id().height(), appendRecords(stored.block()));
+      chain.moveUnreleased(stored.block().id().height(), appendRecord(stored.block()));
     }
   }
 }

@@ -10,6 +10,7 @@ import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.watchtower.block.BlockBatches;
+import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.HashWindow;
 import io.nereid.watchtower.block.ZoneHead;
@@ -29,8 +30,16 @@ public final class ZoneChain {
   /** How many released blocks are recognized by their hashes. */
   public static final int RECENT_HASH_COUNT = 256;
 
-  /** A block in the log, at {@code position}. */
-  public record StoredBlock(DecodedBlock block, Books books, long position) {
+  /** A block in the log. */
+  public record StoredBlock(DecodedBlock block, Books books, BlockLocation location) {
+    public long getPosition() {
+      return location.position();
+    }
+
+    public SignedBlock getSignedBlock() {
+      return block.proven().getBlock();
+    }
+
     public ZoneHead toHead() {
       return new ZoneHead(block.getSignedHeader(), books);
     }
@@ -104,7 +113,7 @@ public final class ZoneChain {
   }
 
   public List<Long> listUnreleasedPositions() {
-    return unreleased.values().stream().map(StoredBlock::position).toList();
+    return unreleased.values().stream().map(StoredBlock::getPosition).toList();
   }
 
   /** Returns as many of the unreleased blocks in the inclusive range as one message may hold. */
@@ -186,10 +195,10 @@ public final class ZoneChain {
     unreleasedBytes += stored.block.payload().size();
   }
 
-  /** Notes that the log holds a copy of the unreleased block {@code height} at {@code position}. */
-  public void moveUnreleased(long height, long position) {
+  /** Notes that the log holds a copy of the unreleased block {@code height} at {@code location}. */
+  public void moveUnreleased(long height, BlockLocation location) {
     unreleased.computeIfPresent(
-        height, (_, stored) -> new StoredBlock(stored.block, stored.books, position));
+        height, (_, stored) -> new StoredBlock(stored.block, stored.books, location));
   }
 
   /** Notes that the log is durable up to {@code id}, unless that block has been truncated. */

@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A record of the block log that is not a block. A block is stored as it arrived, starting with its
- * format version; the format versions of notes start at 129.
+ * A record of the block log that is not a block. Like a {@link BlockRecord}, it starts with its
+ * format version; those of notes start at 129.
  */
 public sealed interface LogNote {
   int FORMAT_VERSION = 131;
@@ -42,10 +42,6 @@ public sealed interface LogNote {
       implements LogNote {}
 
   record GroupV1(int offset, int length, boolean hasPriorEntry, long checksum, Hash root) {}
-
-  /** Follows each block, which is readable without it, but only as a whole. */
-  @Variant(6)
-  record Outline(Bytes outline) implements LogNote {}
 
   /** The {@link BlockOutline} of a block that an earlier release stored. */
   @Variant(7)

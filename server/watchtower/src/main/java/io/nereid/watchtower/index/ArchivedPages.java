@@ -2,7 +2,6 @@ package io.nereid.watchtower.index;
 
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
-import io.nereid.watchtower.archive.Varints;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,24 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class ArchivedPages {
   private ArchivedPages() {}
 
-  /** Stores each record as its differences from the previous one. */
   static byte[] encodePage(RecordArray records) {
     Encoder out = new Encoder();
-    IndexKey lastKey = new IndexKey(0, 0);
-    IndexEntry last = new IndexEntry(0, 0, 0);
+    RecordDeltas deltas = new RecordDeltas();
     for (int index = 0; index < records.size(); index++) {
-      IndexKey key = records.getKey(index);
-      IndexEntry entry = records.getEntry(index);
-      boolean isNewKey = !key.equals(lastKey);
-      Varints.writeVarint(out, isNewKey ? ~entry.offset() : entry.offset());
-      if (isNewKey) {
-        Varints.writeVarint(out, key.high() - lastKey.high());
-        out.writeInt(key.low());
-      }
-      Varints.writeVarint(out, entry.sequence() - (isNewKey ? 0 : last.sequence()));
-      Varints.writeVarint(out, entry.location() - last.location());
-      lastKey = key;
-      last = entry;
+      deltas.writeRecord(out, records, index);
     }
     return out.toByteArray();
   }
@@ -38,20 +24,7 @@ final class ArchivedPages {
   static RecordArray decodePage(ByteBuffer bytes) {
     Decoder in = new Decoder(bytes.array(), bytes.arrayOffset(), bytes.limit());
     RecordArray records = new RecordArray(ArchivedRun.PAGE_RECORDS);
-    IndexKey key = new IndexKey(0, 0);
-    long sequence = 0;
-    long location = 0;
-    while (in.remaining() > 0) {
-      int offset = (int) Varints.readVarint(in);
-      if (offset < 0) {
-        offset = ~offset;
-        key = new IndexKey(key.high() + Varints.readVarint(in), in.readInt());
-        sequence = 0;
-      }
-      sequence += Varints.readVarint(in);
-      location += Varints.readVarint(in);
-      records.add(key, sequence, location, offset);
-    }
+    RecordDeltas.decode(in, records);
     return records;
   }
 

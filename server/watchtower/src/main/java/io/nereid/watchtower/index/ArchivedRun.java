@@ -25,7 +25,7 @@ final class ArchivedRun extends Run {
     super(
         descriptor,
         storage.archive() + "/" + formatKey(storage, descriptor, ROOT_INDEX),
-        PAGE_RECORDS);
+        Math.ceilDiv(descriptor.recordCount(), PAGE_RECORDS));
     this.storage = storage;
   }
 
@@ -43,7 +43,7 @@ final class ArchivedRun extends Run {
   }
 
   @Override
-  long findPage(IndexKey key, long sequence) {
+  long findChunk(IndexKey key, long sequence) {
     int partIndex =
         getPageCount() <= PART_PAGES
             ? 0
@@ -53,8 +53,8 @@ final class ArchivedRun extends Run {
   }
 
   @Override
-  IndexPage borrowPage(long pageIndex) {
-    return loadCached(pageIndex, () -> readPage(pageIndex).toPage());
+  RecordArray loadChunk(long pageIndex) {
+    return loadCached(pageIndex, () -> readPage(pageIndex));
   }
 
   @Override
@@ -69,21 +69,23 @@ final class ArchivedRun extends Run {
   @Override
   void closeFile() {}
 
-  private IndexPage loadTable(int partIndex) {
+  private RecordArray loadTable(int partIndex) {
     long number = getTableNumber(partIndex);
     return loadCached(
         number,
         () ->
-            new IndexPage(
+            RecordArray.readFrom(
                 readChecked(partIndex, number, 0, computeTableBytes(partIndex)),
                 countTableRows(partIndex)));
   }
 
-  private IndexPage loadCached(long number, Supplier<IndexPage> loader) {
+  private RecordArray loadCached(long number, Supplier<RecordArray> loader) {
     return storage
         .cache()
         .loadValue(
-            new PageKey(getDescriptor().id(), number), loader, page -> page.bytes().capacity());
+            new PageKey(getDescriptor().id(), number),
+            loader,
+            page -> page.size() * RecordArray.RECORD_BYTES);
   }
 
   private int countTableRows(int partIndex) {

@@ -38,7 +38,7 @@ final class ArchivedRunWriter implements RecordSink {
     if (writer.root.size() > 1) {
       writer.writeObject(ArchivedRun.ROOT_INDEX, writer.root);
     }
-    return new ArchivedRun(storage, descriptor.withSize(writer.recordCount, writer.byteCount));
+    return new ArchivedRun(storage, descriptor.withSize(writer.recordCount, writer.byteCount, 0));
   }
 
   @Override

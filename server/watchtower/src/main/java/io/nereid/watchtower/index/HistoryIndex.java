@@ -207,7 +207,7 @@ public final class HistoryIndex {
     runs.add(
         isComplete
             ? storage.writeRun(descriptor, activeTable::writeSorted)
-            : storage.openRun(descriptor.withSize(1, 0)));
+            : storage.openRun(descriptor.withSize(1, 0, 1)));
     activeTable = new MemoryTable(activeTable.size());
     checkpoint = newCheckpoint;
     writeManifestBlocking();
@@ -219,7 +219,8 @@ public final class HistoryIndex {
    */
   public void resetToArchive(Bytes newCheckpoint, Bytes boundary) {
     clear();
-    runs.add(storage.openRun(describeRun(IndexArchiver.MAX_LEVEL, true, boundary).withSize(1, 0)));
+    runs.add(
+        storage.openRun(describeRun(IndexArchiver.MAX_LEVEL, true, boundary).withSize(1, 0, 0)));
     runs.getFirst().markDamaged("the index of the archived blocks is lost");
     checkpoint = newCheckpoint;
     writeManifestBlocking();
@@ -462,7 +463,7 @@ public final class HistoryIndex {
   /** Merges the oldest local runs of each level that has enough of them. */
   public void startMerges() {
     for (List<Run> inputs : listMergeCandidates(false)) {
-      if (LocalRun.computeBytes(Run.countRecords(inputs))
+      if (inputs.stream().mapToLong(run -> run.getDescriptor().byteCount()).sum()
               <= Math.max(storage.maxLocalBytes(), countBytes(false)) / LOCAL_RUN_DIVISOR
           && tryLockRuns(inputs)) {
         startRun(
@@ -498,15 +499,8 @@ public final class HistoryIndex {
 
   /** Names a new run, whose size is known once it is written. */
   Run.Descriptor describeRun(int level, boolean isArchived, Bytes boundary) {
-    return new Run.Descriptor(
-        loop.getRandom().nextLong(Long.MAX_VALUE),
-        level,
-        0,
-        0,
-        isArchived,
-        boundary,
-        false,
-        List.of());
+    return Run.Descriptor.createEmpty(
+        loop.getRandom().nextLong(Long.MAX_VALUE), level, isArchived, boundary);
   }
 
   /** Names the summary of the archived runs, once they end at {@code boundary}. */

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  * @param archiveDirectory the directory of {@code archive} that belongs to this index alone
  * @param identity names the log that the index is derived from
  * @param cache holds pages of archived runs
+ * @param localPages holds those of the others
  */
 public record IndexStorage(
     Disk local,
@@ -21,7 +22,8 @@ public record IndexStorage(
     ObjectStore archive,
     String archiveDirectory,
     FileIdentity identity,
-    LruCache<ArchivedRun.PageKey, IndexPage> cache) {
+    LruCache<ArchivedRun.PageKey, RecordArray> cache,
+    LocalPages localPages) {
   private static final long CACHE_BYTES = 16 << 20;
 
   public IndexStorage(
@@ -30,20 +32,30 @@ public record IndexStorage(
       ObjectStore archive,
       String archiveDirectory,
       FileIdentity identity) {
-    this(local, maxLocalBytes, archive, archiveDirectory, identity, new LruCache<>(CACHE_BYTES));
+    this(
+        local,
+        maxLocalBytes,
+        archive,
+        archiveDirectory,
+        identity,
+        new LruCache<>(CACHE_BYTES),
+        new LocalPages());
   }
 
   Run openRun(Run.Descriptor descriptor) {
-    return descriptor.isArchived()
-        ? new ArchivedRun(this, descriptor)
-        : new LocalRun(local, descriptor);
+    if (descriptor.isArchived()) {
+      return new ArchivedRun(this, descriptor);
+    }
+    return descriptor.packedChunkCount() == 0
+        ? new LocalRunV1(this, descriptor)
+        : new PackedRun(this, descriptor);
   }
 
   /** Durably writes the records that {@code producer} adds, and opens the result. */
   Run writeRun(Run.Descriptor descriptor, Consumer<RecordSink> producer) {
     return descriptor.isArchived()
         ? ArchivedRunWriter.writeRun(this, descriptor, producer)
-        : LocalRunWriter.writeRun(local, descriptor, producer);
+        : openRun(PackedRunWriter.writeRun(local, descriptor, producer));
   }
 
   /**

@@ -10,12 +10,12 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run in one file. A page of 4 KiB holds 127 records and ends with a CRC32C of the run's id, the
- * page's index and the records.
+ * A run in one file of 4 KiB pages. Each ends with a CRC32C of the run's id, the page's index and
+ * the content. A <em>directory</em> is a page of up to 127 records of 32 bytes.
  */
-final class LocalRun extends Run {
+abstract sealed class LocalRun extends Run permits PackedRun, LocalRunV1 {
   static final int PAGE_BYTES = 4 << 10;
-  static final int PAGE_RECORDS = PAGE_BYTES / RecordArray.RECORD_BYTES - 1;
+  static final int DIRECTORY_RECORDS = PAGE_BYTES / RecordArray.RECORD_BYTES - 1;
   static final int CHECKSUM_OFFSET = PAGE_BYTES - Integer.BYTES;
 
   private static final int MAX_CACHED_PROBES = 65_536;
@@ -25,14 +25,16 @@ final class LocalRun extends Run {
   /** The lowest sequence of {@code key} in this run. */
   private record KeyStart(IndexKey key, long sequence) {}
 
-  /** Identifies this instance in {@link RecentPages}, which must not keep it reachable. */
+  /** Identifies this instance in a {@link PageCache}. */
   final Object cacheToken = new Object();
 
   private final @Nullable DiskFile file;
+  private final PageCache<RecordArray> directories;
+  private final long directoryCount;
 
   /**
-   * The first record of the pages at the top of the binary search, in heap order: the key's high
-   * word, the sequence, and the key's low word above a bit that marks the probe as present.
+   * The first record of the directories at the top of the binary search, in heap order: the key's
+   * high word, the sequence, and the key's low word above a bit that marks the probe as present.
    */
   private final AtomicLongArray probes;
 
@@ -43,27 +45,33 @@ final class LocalRun extends Run {
   private final AtomicReferenceArray<KeyStart> keyStarts;
 
   /**
-   * A run whose file is missing or has another size opens as damaged, and reads of lost pages fail.
+   * A run whose file is missing or has another size than {@code fileBytes} opens as damaged, and
+   * reads of lost pages fail.
    */
-  LocalRun(Disk directory, Descriptor descriptor) {
-    super(descriptor, directory + "/" + formatFileName(descriptor), PAGE_RECORDS);
+  LocalRun(
+      IndexStorage storage,
+      Descriptor descriptor,
+      long chunkCount,
+      long directoryCount,
+      long fileBytes) {
+    super(descriptor, storage.local() + "/" + formatFileName(descriptor), chunkCount);
+    this.directories = storage.localPages().directories();
+    this.directoryCount = directoryCount;
     this.probes =
-        new AtomicLongArray(PROBE_WORDS * (int) Math.min(MAX_CACHED_PROBES, 2 * getPageCount()));
+        new AtomicLongArray(PROBE_WORDS * (int) Math.min(MAX_CACHED_PROBES, 2 * directoryCount));
     this.keyStarts =
         new AtomicReferenceArray<>(Math.clamp(descriptor.recordCount(), 1, MAX_CACHED_KEY_STARTS));
-    this.file = openFile(directory);
+    this.file = openFile(storage.local(), fileBytes);
   }
 
-  private @Nullable DiskFile openFile(Disk directory) {
+  /** Reads a directory from the file. */
+  abstract RecordArray readDirectory(long directoryIndex);
+
+  private @Nullable DiskFile openFile(Disk directory, long fileBytes) {
     try {
       DiskFile opened = directory.openForReading(formatFileName(getDescriptor()));
-      if (opened.size() != getPageCount() * PAGE_BYTES) {
-        markDamaged(
-            getPath()
-                + " has "
-                + opened.size()
-                + " bytes, expected "
-                + getPageCount() * PAGE_BYTES);
+      if (opened.size() != fileBytes) {
+        markDamaged(getPath() + " has " + opened.size() + " bytes, expected " + fileBytes);
       }
       return opened;
     } catch (CorruptDataException e) {
@@ -76,19 +84,15 @@ final class LocalRun extends Run {
     return descriptor.formatId() + ".run";
   }
 
-  static long computeBytes(long recordCount) {
-    return Math.ceilDiv(recordCount, PAGE_RECORDS) * PAGE_BYTES;
-  }
-
   @Override
-  void closeFile() {
+  final void closeFile() {
     if (file != null) {
       file.close();
     }
   }
 
   @Override
-  public @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
+  public final @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
     KeyStart start = keyStarts.get(Math.floorMod(key.low(), keyStarts.length()));
     return start != null && start.key.equals(key) && sequence < start.sequence
         ? null
@@ -96,14 +100,14 @@ final class LocalRun extends Run {
   }
 
   @Override
-  void rememberKeyStart(IndexKey key, long sequence) {
+  final void rememberKeyStart(IndexKey key, long sequence) {
     keyStarts.set(Math.floorMod(key.low(), keyStarts.length()), new KeyStart(key, sequence));
   }
 
-  @Override
-  long findPage(IndexKey key, long sequence) {
+  /** Returns the last directory whose first record is not above the given one, or 0. */
+  final long findDirectory(IndexKey key, long sequence) {
     long low = 0;
-    long high = getPageCount();
+    long high = directoryCount;
     long node = 1;
     while (high - low > 1) {
       long middle = (low + high) >>> 1;
@@ -119,9 +123,10 @@ final class LocalRun extends Run {
   }
 
   /**
-   * Compares the first record of a page, which is {@code node} of the search, with the given one.
+   * Compares the first record of a directory, which is {@code node} of the search, with the given
+   * one.
    */
-  private int compareProbe(long node, long pageIndex, IndexKey key, long sequence) {
+  private int compareProbe(long node, long directoryIndex, IndexKey key, long sequence) {
     int offset = (int) Math.min(node * PROBE_WORDS, probes.length());
     if (offset < probes.length() && probes.get(offset + 2) != 0) {
       int order =
@@ -129,47 +134,43 @@ final class LocalRun extends Run {
               probes.get(offset), (int) (probes.get(offset + 2) >> 1), key.high(), key.low());
       return order != 0 ? order : Long.compare(probes.get(offset + 1), sequence);
     }
-    RecordArray first = RecordArray.readFrom(borrowPage(pageIndex).bytes(), 1);
+    RecordArray records = loadDirectory(directoryIndex);
     if (offset < probes.length()) {
-      probes.set(offset, first.getKeyHigh(0));
-      probes.set(offset + 1, first.getSequence(0));
-      probes.set(offset + 2, (long) first.getKeyLow(0) << 1 | 1);
+      probes.set(offset, records.getKeyHigh(0));
+      probes.set(offset + 1, records.getSequence(0));
+      probes.set(offset + 2, (long) records.getKeyLow(0) << 1 | 1);
     }
-    return first.compareRecord(0, key.high(), key.low(), sequence);
+    return records.compareRecord(0, key.high(), key.low(), sequence);
   }
 
-  @Override
-  RecordArray readPage(long pageIndex) {
-    IndexPage page = toPage(pageIndex, RecentPages.readPage(this, pageIndex));
-    return RecordArray.readFrom(page.bytes(), page.recordCount());
+  final RecordArray loadDirectory(long directoryIndex) {
+    long id = getDescriptor().id();
+    RecordArray records = directories.findPage(cacheToken, id, directoryIndex);
+    if (records == null) {
+      records = readDirectory(directoryIndex);
+      directories.addPage(cacheToken, id, directoryIndex, records);
+    }
+    return records;
   }
 
-  @Override
-  IndexPage borrowPage(long pageIndex) {
-    return toPage(pageIndex, RecentPages.loadPage(this, pageIndex));
-  }
-
-  /** Fills {@code page} from the file, and verifies it. */
-  void fillPage(long pageIndex, ByteBuffer page) {
+  /** Reads and verifies a page of the file. */
+  final ByteBuffer readFilePage(long pageIndex) {
     try {
       if (file == null) {
         throw new CorruptDataException(getPath() + " is missing");
       }
+      ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
       file.read(pageIndex * PAGE_BYTES, page);
       if (page.getInt(CHECKSUM_OFFSET)
           != computeChecksum(getDescriptor().id(), pageIndex, page.slice(0, CHECKSUM_OFFSET))) {
         throw new CorruptDataException(
             "page " + pageIndex + " of " + getPath() + " fails its checksum");
       }
+      return page.clear();
     } catch (CorruptDataException e) {
       markDamaged(e.getMessage());
       throw e;
     }
-  }
-
-  private IndexPage toPage(long pageIndex, ByteBuffer page) {
-    long remaining = getDescriptor().recordCount() - pageIndex * PAGE_RECORDS;
-    return new IndexPage(page.clear(), (int) Math.min(PAGE_RECORDS, remaining));
   }
 
   static int computeChecksum(long runId, long pageIndex, ByteBuffer content) {

@@ -39,7 +39,55 @@ record Manifest(
   /** Version 1 has no reader: its index lacks keys and boundaries, so it is built again. */
   private static final Codec<Manifest> CODEC =
       Codec.of(Manifest.class)
-          .withVersion(4, Map.of(3, in -> Codec.of(Version3.class).read(in).toManifest()));
+          .withVersion(
+              5,
+              Map.of(
+                  3,
+                  in -> Codec.of(Version3.class).read(in).toManifest(),
+                  4,
+                  in -> Codec.of(Version4.class).read(in).toManifest()));
+
+  /** None of its runs is packed. */
+  private record Version4(
+      long sequence,
+      Hash salt,
+      List<Version4Run> runs,
+      @Nullable Version4Run summary,
+      Bytes checkpoint,
+      List<Version4Progress> rebuilds) {
+    Manifest toManifest() {
+      return new Manifest(
+          sequence,
+          salt,
+          runs.stream().map(Version4Run::toDescriptor).toList(),
+          summary == null ? null : summary.toDescriptor(),
+          checkpoint,
+          rebuilds.stream().map(Version4Progress::toProgress).toList());
+    }
+  }
+
+  private record Version4Run(
+      long id,
+      int level,
+      long recordCount,
+      long byteCount,
+      boolean isArchived,
+      Bytes boundary,
+      boolean isOutdated,
+      List<LostBlock> lostBlocks) {
+    Run.Descriptor toDescriptor() {
+      return new Run.Descriptor(
+          id, level, recordCount, byteCount, 0, isArchived, boundary, isOutdated, lostBlocks);
+    }
+  }
+
+  private record Version4Progress(
+      long runId, List<Version4Run> parts, Bytes boundary, List<LostBlock> lostBlocks) {
+    RunBuilder.Progress toProgress() {
+      return new RunBuilder.Progress(
+          runId, parts.stream().map(Version4Run::toDescriptor).toList(), boundary, lostBlocks);
+    }
+  }
 
   /** Its runs have each payment only under the reference as signed. */
   private record Version3(
@@ -63,7 +111,7 @@ record Manifest(
       long id, int level, long recordCount, long byteCount, boolean isArchived, Bytes boundary) {
     Run.Descriptor toDescriptor(boolean isOutdated) {
       return new Run.Descriptor(
-          id, level, recordCount, byteCount, isArchived, boundary, isOutdated, List.of());
+          id, level, recordCount, byteCount, 0, isArchived, boundary, isOutdated, List.of());
     }
   }
 

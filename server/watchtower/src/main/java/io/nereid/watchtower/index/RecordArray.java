@@ -19,9 +19,13 @@ public final class RecordArray {
   }
 
   public void add(IndexKey key, long sequence, long location, int offset) {
+    add(key.high(), key.low(), sequence, location, offset);
+  }
+
+  void add(long keyHigh, int keyLow, long sequence, long location, int offset) {
     int start = reserveRecord();
-    words[start] = key.high();
-    words[start + 1] = (long) key.low() << Integer.SIZE | offset;
+    words[start] = keyHigh;
+    words[start + 1] = (long) keyLow << Integer.SIZE | offset;
     words[start + 2] = sequence;
     words[start + 3] = location;
   }
@@ -51,9 +55,39 @@ public final class RecordArray {
     return words[index * RECORD_WORDS + 2];
   }
 
+  long getLocation(int index) {
+    return words[index * RECORD_WORDS + 3];
+  }
+
+  int getOffset(int index) {
+    return (int) words[index * RECORD_WORDS + 1];
+  }
+
   IndexEntry getEntry(int index) {
-    int start = index * RECORD_WORDS;
-    return new IndexEntry(words[start + 2], words[start + 3], (int) words[start + 1]);
+    return new IndexEntry(getSequence(index), getLocation(index), getOffset(index));
+  }
+
+  /** Returns false if {@code index} is outside the array. */
+  boolean hasKey(int index, IndexKey key) {
+    return index >= 0
+        && index < size
+        && getKeyHigh(index) == key.high()
+        && getKeyLow(index) == key.low();
+  }
+
+  /** Returns how many of the records, which must be sorted, are not above the given one. */
+  int countUpTo(IndexKey key, long sequence) {
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compareRecord(middle, key.high(), key.low(), sequence) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Orders records by key, then by sequence. */
@@ -73,13 +107,6 @@ public final class RecordArray {
   /** Writes the records at the position of {@code buffer}, which stays unchanged. */
   void writeTo(ByteBuffer buffer) {
     buffer.asLongBuffer().put(words, 0, size * RECORD_WORDS);
-  }
-
-  /** Returns a copy of the records, which must be sorted. */
-  IndexPage toPage() {
-    ByteBuffer bytes = ByteBuffer.allocate(size * RECORD_BYTES);
-    writeTo(bytes);
-    return new IndexPage(bytes, size);
   }
 
   static RecordArray readFrom(ByteBuffer buffer, int recordCount) {

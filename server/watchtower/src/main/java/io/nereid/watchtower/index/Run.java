@@ -9,7 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An immutable sequence of pages of index records, sorted by key and sequence. */
+/**
+ * An immutable sequence of index records, sorted by key and sequence. A lookup decodes one
+ * <em>chunk</em> of them, and a scan reads one <em>page</em> at a time.
+ */
 abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
   private static final Logger LOG = LoggerFactory.getLogger(Run.class);
 
@@ -17,6 +20,7 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
    * @param id random, so that no page of an earlier or foreign run passes its checksum
    * @param level counts the merges behind the run, in its tier
    * @param byteCount the stored size
+   * @param packedChunkCount 0 unless this is a {@link PackedRun}
    * @param boundary the owner's, from the last flush that the run contains
    * @param isOutdated some records were derived by an earlier release, which omitted keys. The run
    *     is readable, and is rebuilt in the background.
@@ -28,18 +32,40 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
       int level,
       long recordCount,
       long byteCount,
+      long packedChunkCount,
       boolean isArchived,
       Bytes boundary,
       boolean isOutdated,
       List<LostBlock> lostBlocks) {
-    Descriptor withSize(long newRecordCount, long newByteCount) {
+    /** Names a new run, whose size is known once it is written. */
+    static Descriptor createEmpty(long id, int level, boolean isArchived, Bytes boundary) {
+      return new Descriptor(id, level, 0, 0, 0, isArchived, boundary, false, List.of());
+    }
+
+    Descriptor withSize(long newRecordCount, long newByteCount, long newChunkCount) {
       return new Descriptor(
-          id, level, newRecordCount, newByteCount, isArchived, boundary, isOutdated, lostBlocks);
+          id,
+          level,
+          newRecordCount,
+          newByteCount,
+          newChunkCount,
+          isArchived,
+          boundary,
+          isOutdated,
+          lostBlocks);
     }
 
     Descriptor withLostBlocks(List<LostBlock> blocks) {
       return new Descriptor(
-          id, level, recordCount, byteCount, isArchived, boundary, isOutdated, List.copyOf(blocks));
+          id,
+          level,
+          recordCount,
+          byteCount,
+          packedChunkCount,
+          isArchived,
+          boundary,
+          isOutdated,
+          List.copyOf(blocks));
     }
 
     /** Returns whether this only stands for the lost index of the archive. */
@@ -60,7 +86,15 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
     Descriptor withInputs(List<Run> inputs) {
       boolean hasOutdatedInput = inputs.stream().anyMatch(run -> run.descriptor.isOutdated);
       return new Descriptor(
-          id, level, recordCount, byteCount, isArchived, boundary, hasOutdatedInput, lostBlocks);
+          id,
+          level,
+          recordCount,
+          byteCount,
+          packedChunkCount,
+          isArchived,
+          boundary,
+          hasOutdatedInput,
+          lostBlocks);
     }
 
     String formatId() {
@@ -70,7 +104,7 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
 
   private final Descriptor descriptor;
   private final String path;
-  private final long pageCount;
+  private final long chunkCount;
 
   /** Owned by the event loop: the index itself, and each open view. */
   private int referenceCount = 1;
@@ -78,45 +112,37 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
   private volatile boolean damaged;
 
   /** Owned by the running verification. */
-  private long verifiedPageCount;
+  private long verifiedPageCount = Long.MAX_VALUE;
 
-  Run(Descriptor descriptor, String path, int pageRecords) {
+  Run(Descriptor descriptor, String path, long chunkCount) {
     this.descriptor = descriptor;
     this.path = path;
-    this.pageCount = Math.ceilDiv(descriptor.recordCount, pageRecords);
-    this.verifiedPageCount = pageCount;
+    this.chunkCount = chunkCount;
   }
 
-  /** Returns the last page whose first record is not above the given one, or page 0. */
-  abstract long findPage(IndexKey key, long sequence);
+  /** Returns the last chunk whose first record is not above the given one, or chunk 0. */
+  abstract long findChunk(IndexKey key, long sequence);
 
-  /**
-   * Returns a page that is valid until this thread reads the next one. A failed checksum marks the
-   * run as damaged.
-   */
-  abstract IndexPage borrowPage(long pageIndex);
+  /** Returns records that nobody may modify. A failed checksum marks the run as damaged. */
+  abstract RecordArray loadChunk(long chunkIndex);
 
   /** Reads a page from the storage, for a scan. */
   abstract RecordArray readPage(long pageIndex);
 
   abstract void closeFile();
 
-  static long countRecords(List<? extends Run> runs) {
-    return runs.stream().mapToLong(run -> run.getDescriptor().recordCount()).sum();
-  }
-
   @Override
   public @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
-    if (pageCount == 0) {
+    if (chunkCount == 0) {
       return null;
     }
-    IndexPage page = borrowPage(findPage(key, sequence));
-    int count = page.countUpTo(key, sequence);
-    if (page.hasKey(count - 1, key)) {
-      return page.getEntry(count - 1);
+    RecordArray chunk = loadChunk(findChunk(key, sequence));
+    int count = chunk.countUpTo(key, sequence);
+    if (chunk.hasKey(count - 1, key)) {
+      return chunk.getEntry(count - 1);
     }
-    if (page.hasKey(count, key)) {
-      rememberKeyStart(key, page.getEntry(count).sequence());
+    if (chunk.hasKey(count, key)) {
+      rememberKeyStart(key, chunk.getSequence(count));
     }
     return null;
   }
@@ -127,16 +153,18 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
   @Override
   public final void collectEntries(
       IndexKey key, long fromSequence, int limit, List<IndexEntry> entries) {
-    if (pageCount == 0) {
-      return; // An empty archived run has no object for findPage to read.
+    if (chunkCount == 0) {
+      return; // An empty archived run has no object for findChunk to read.
     }
-    for (long pageIndex = findPage(key, fromSequence - 1); pageIndex < pageCount; pageIndex++) {
-      IndexPage page = borrowPage(pageIndex);
-      for (int index = page.countUpTo(key, fromSequence - 1); index < page.recordCount(); index++) {
-        if (entries.size() >= limit || !page.hasKey(index, key)) {
+    for (long chunkIndex = findChunk(key, fromSequence - 1);
+        chunkIndex < chunkCount && entries.size() < limit;
+        chunkIndex++) {
+      RecordArray chunk = loadChunk(chunkIndex);
+      for (int index = chunk.countUpTo(key, fromSequence - 1); index < chunk.size(); index++) {
+        if (entries.size() >= limit || !chunk.hasKey(index, key)) {
           return;
         }
-        entries.add(page.getEntry(index));
+        entries.add(chunk.getEntry(index));
       }
     }
   }
@@ -149,8 +177,8 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
     return path;
   }
 
-  final long getPageCount() {
-    return pageCount;
+  long getPageCount() {
+    return chunkCount;
   }
 
   final boolean isDamaged() {
@@ -165,7 +193,7 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
   }
 
   final boolean isVerified() {
-    return damaged || verifiedPageCount == pageCount;
+    return damaged || verifiedPageCount >= getPageCount();
   }
 
   final void resetVerification() {

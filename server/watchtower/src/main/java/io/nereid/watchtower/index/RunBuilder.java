@@ -187,14 +187,11 @@ public final class RunBuilder {
   }
 
   private Run.Descriptor describePart(int level) {
-    return new Run.Descriptor(
-        random.nextLong(Long.MAX_VALUE),
-        level,
-        0,
-        0,
-        damagedRun.getDescriptor().isArchived(),
-        getEndBoundary(),
-        false,
-        List.copyOf(lostBlocks));
+    return Run.Descriptor.createEmpty(
+            random.nextLong(Long.MAX_VALUE),
+            level,
+            damagedRun.getDescriptor().isArchived(),
+            getEndBoundary())
+        .withLostBlocks(lostBlocks);
   }
 }

@@ -81,7 +81,7 @@ class ArchiveTest {
 
   @Test
   void localDiskUseDoesNotGrowWithTheHistory() {
-    for (int round = 0; round < 6; round++) {
+    for (int round = 0; round < 10; round++) {
       extendHistory();
       assertThat(host.getDrive().getUsedBytes()).isLessThan(10 * SEGMENT_BYTES);
     }
@@ -230,7 +230,7 @@ class ArchiveTest {
     // The peers never learn of these blocks, so they stay unreleased.
     simulation.getNetwork().partition(List.of(host), fixture.watchtowers.subList(1, 3));
     fixture.watchtowers.forEach(Host::start);
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 5; round++) {
       extendHistory();
     }
     host.losePower();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.peer.api.PageQuery;
+import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.peer.watchtower.ZoneSnapshot;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
@@ -186,7 +187,12 @@ class FileFaultTest {
 
     restartWithoutIndex();
 
-    assertThat(getLogBytes() - logBytes).isLessThan(logBytes / 4);
+    long blockBytes =
+        fixture.zones.stream()
+            .flatMap(zone -> zone.blocks.stream())
+            .mapToLong(block -> BlockReleaser.encodeBlock(block.getBlock()).length)
+            .sum();
+    assertThat(getLogBytes() - logBytes).isLessThan(blockBytes / 4);
     assertServesEverythingAlone();
   }
 

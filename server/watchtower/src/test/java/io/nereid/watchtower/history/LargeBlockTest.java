@@ -13,9 +13,9 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries.PeerBlocks;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.runtime.disk.RecordLog;
 import io.nereid.simulator.Host;
-import io.nereid.watchtower.block.LogNote;
+import io.nereid.watchtower.block.BlockRecord;
+import io.nereid.watchtower.block.DecodedBlock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,12 +130,12 @@ class LargeBlockTest {
   /** The offsets are in the first group's entries and leaves, and a later group. */
   @ParameterizedTest
   @ValueSource(ints = {30, 400, 3_000})
-  void corruptOutlineIsNotNeeded(int outlineOffset) {
+  void blockWithACorruptOutlineIsReplacedByAPeers(int outlineOffset) {
     releaseBlocks(zone);
-    byte[] payload = BlockReleaser.encodeBlock(zone.getBlock(1));
-    // The block fills the first segment.
-    long outlinePosition = RecordLog.getNextPosition(0, payload);
-    corruptLog(outlinePosition, FIRST_RECORD_OFFSET + LogNote.OUTLINE_OFFSET + outlineOffset);
+    byte[] record =
+        DecodedBlock.decode(BlockReleaser.encodeBlock(zone.getBlock(1))).record().array();
+    corruptLog(0, FIRST_RECORD_OFFSET + BlockRecord.getOutlineOffset(record) + outlineOffset);
+    fixture.simulation.runFor(Duration.ofSeconds(2));
     fixture.watchtowers.subList(1, 3).forEach(Host::crash);
 
     assertPagesMatch();

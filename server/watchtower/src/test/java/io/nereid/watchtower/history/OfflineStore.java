@@ -22,6 +22,7 @@ import io.nereid.watchtower.acceptor.History;
 import io.nereid.watchtower.acceptor.LogEvent;
 import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.acceptor.ZoneState;
+import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.log.StoreOptions;
@@ -66,10 +67,10 @@ final class OfflineStore implements History {
   /** Appends and indexes the next block of its zone. */
   void releaseBlock(DecodedBlock block) {
     ZoneChain chain = chains.get(block.proven().getHeader().zone());
-    long position = store.getLog().append(block.payload().array());
-    store.getLog().append(block.outlineNote().array());
+    byte[] record = block.record().array();
+    BlockLocation location = BlockLocation.of(store.getLog().append(record), record);
     chain.append(
-        new ZoneChain.StoredBlock(block, chain.computeBooks(block.proven().getBlock()), position));
+        new ZoneChain.StoredBlock(block, chain.computeBooks(block.proven().getBlock()), location));
     chain.markSynced(block.id());
     store.applyEvents(List.of(new LogEvent.BlockReleased(chain.releaseNext())));
   }

@@ -113,7 +113,7 @@ class HistoryIndexTest {
     index.finishRebuild(builder);
     simulation.runFor(Duration.ofSeconds(10));
 
-    assertThat(samples.getMax()).isEqualTo(LocalRun.computeBytes(1));
+    assertThat(samples.getMax()).isEqualTo(LocalRun.PAGE_BYTES);
     assertThat(host.getDisk().openDirectory("archive").listFiles()).hasSize(1);
     try (IndexView view = index.openView()) {
       assertThat(view.listEntries(key, 1, 10_000))

@@ -88,7 +88,7 @@ class OutdatedRunTest {
             disk, maxLocalBytes, new DirectoryObjectStore(disk), "archive", FileIdentity.NONE);
     Run run =
         storage.writeRun(
-            new Run.Descriptor(1, 0, 0, 0, false, Bytes.EMPTY, true, List.of()),
+            new Run.Descriptor(1, 0, 0, 0, 0, false, Bytes.EMPTY, true, List.of()),
             sink -> sink.addRecord(createRecord(1), 0));
     new Manifest(1, Hash.ZERO, List.of(run.getDescriptor()), null, Bytes.EMPTY, List.of())
         .write(storage);

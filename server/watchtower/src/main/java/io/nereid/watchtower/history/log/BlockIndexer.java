@@ -11,8 +11,7 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
-import io.nereid.runtime.disk.RecordLog;
-import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.RecordArray;
@@ -36,18 +35,19 @@ public final class BlockIndexer {
     this.records = new RecordArray(2 * header.entryCount() + 1);
   }
 
-  /** Returns the records of {@code decoded}, which is at {@code position} of the log. */
-  public static RecordArray indexBlock(IndexKeys keys, DecodedBlock decoded, long position) {
-    SignedBlock block = decoded.proven().getBlock();
+  /** Returns the records of {@code block}, which is at {@code location} of the log. */
+  public static RecordArray indexBlock(IndexKeys keys, SignedBlock block, BlockLocation location) {
     BlockIndexer indexer = new BlockIndexer(keys, block.header());
     for (int offset = 0; offset < block.entries().size(); offset++) {
       indexer.indexEntry(block.entries().get(offset), offset);
     }
     indexer.lastDebits.forEach((peer, last) -> indexer.addLink(Kind.LINK_DEBITS, peer, last, 0));
     indexer.lastCredits.forEach((peer, last) -> indexer.addLink(Kind.LINK_CREDITS, peer, last, 0));
-    long outlineOffset = RecordLog.getNextPosition(0, decoded.payload().array());
     indexer.records.add(
-        keys.getZoneKey(Kind.BLOCKS, indexer.zone), indexer.height, position, (int) outlineOffset);
+        keys.getZoneKey(Kind.BLOCKS, indexer.zone),
+        indexer.height,
+        location.position(),
+        location.outlineOffset());
     return indexer.records;
   }
 

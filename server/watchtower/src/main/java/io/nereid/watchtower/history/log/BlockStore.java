@@ -256,7 +256,7 @@ public final class BlockStore {
     for (LogEvent event : events) {
       switch (event) {
         case LogEvent.BlockReleased(StoredBlock stored) -> {
-          index.addAll(BlockIndexer.indexBlock(keys, stored.block(), stored.position()));
+          index.addAll(BlockIndexer.indexBlock(keys, stored.getSignedBlock(), stored.location()));
           releasedHeads.put(stored.block().proven().getHeader().zone(), stored.toHead());
         }
         case LogEvent.NoteAppended(LogNote note, long position) ->

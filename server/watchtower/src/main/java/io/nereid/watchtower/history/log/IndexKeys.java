@@ -29,7 +29,7 @@ public final class IndexKeys {
     RECLAIM(6),
     /** By zone: the last epoch that a checkpoint closes, to height. */
     CHECKPOINTS(7),
-    /** By zone: height, to log position and the distance to the outline, or 0 without one. */
+    /** By zone: height, to log position and the offset of the outline, or 0 without one. */
     BLOCKS(8),
 
     /** By zone and height: the log positions of later copies of a corrupt block. */

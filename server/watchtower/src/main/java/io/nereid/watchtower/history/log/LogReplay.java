@@ -16,6 +16,8 @@ import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.acceptor.LogCheckpoint;
 import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
+import io.nereid.watchtower.block.BlockLocation;
+import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.block.ZoneHead;
@@ -157,7 +159,7 @@ final class LogReplay {
   }
 
   private void replayBlock(long position, byte[] record) {
-    BlockHeader header = DecodedBlock.decodeHeader(record).header();
+    BlockHeader header = BlockRecord.decodeHeader(record).header();
     if (!header.networkId().equals(networkId)) {
       throw new ForeignDataException(
           "the block at position " + position + " of " + logDirectory,
@@ -169,14 +171,19 @@ final class LogReplay {
       return;
     }
     if (header.height() <= chain.getLastHeight() && chain.containsRecent(BlockId.of(header))) {
-      chain.moveUnreleased(header.height(), position);
+      chain.moveUnreleased(header.height(), BlockLocation.of(position, record));
       return;
     }
     chain.truncateAbove(header.height() - 1);
-    if (chain.isExtendedBy(header)) {
+    byte[] payload = chain.isExtendedBy(header) ? BlockRecord.findPayload(log, record) : null;
+    if (payload != null) {
       detachedBlocks.remove(header.zone());
-      DecodedBlock block = DecodedBlock.decode(record);
-      chain.append(new StoredBlock(block, chain.computeBooks(block.proven().getBlock()), position));
+      DecodedBlock block = DecodedBlock.decode(payload);
+      chain.append(
+          new StoredBlock(
+              block,
+              chain.computeBooks(block.proven().getBlock()),
+              BlockLocation.of(position, record)));
       chain.markSynced(block.id());
     } else {
       detachedBlocks
@@ -191,7 +198,7 @@ final class LogReplay {
       ZoneChain chain = getChain(zone);
       while (chain.containsRecent(block) && chain.getReleasedHeight() < block.height()) {
         StoredBlock stored = chain.releaseNext();
-        index.addAll(BlockIndexer.indexBlock(keys, stored.block(), stored.position()));
+        index.addAll(BlockIndexer.indexBlock(keys, stored.getSignedBlock(), stored.location()));
       }
     } else if (note instanceof LogNote.BooksAt books) {
       resumeChain(books, position);
@@ -214,7 +221,7 @@ final class LogReplay {
       return;
     }
     byte[] record = readBlockRecord(blockPosition);
-    SignedHeader signed = record == null ? null : DecodedBlock.decodeHeader(record);
+    SignedHeader signed = record == null ? null : BlockRecord.decodeHeader(record);
     if (signed != null && signed.header().booksHash().equals(books.books().computeHash())) {
       chains.put(
           books.zone(),

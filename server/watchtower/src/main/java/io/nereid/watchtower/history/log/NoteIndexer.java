@@ -44,7 +44,7 @@ public final class NoteIndexer {
       }
       case LogNote.ConvertedOutline(_, int zone, long height) ->
           records.add(keys.getZoneKey(Kind.CONVERTED_OUTLINES, zone), height, position, 0);
-      case LogNote.Released _, LogNote.BooksAt _, LogNote.Outline _, LogNote.OutlineV1 _ -> {}
+      case LogNote.Released _, LogNote.BooksAt _, LogNote.OutlineV1 _ -> {}
     }
     return records;
   }

@@ -15,6 +15,7 @@ import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.archive.LruCache;
 import io.nereid.watchtower.block.BlockBatches;
+import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.BlockStore;
@@ -163,13 +164,13 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     if (entry == null) {
       return null;
     }
-    block = openAdjacentOutline(entry);
+    block = openOwnOutline(entry);
     if (block == null) {
       IndexEntry converted = findConvertedOutline(height);
       if (converted == null || converted.sequence() != height) {
         return null;
       }
-      block = openOutline(entry, converted.location());
+      block = openOutline(entry, converted.location(), LogNote.OUTLINE_OFFSET);
     }
     if (block != null) {
       outlinedBlocks.put(height, block);
@@ -185,14 +186,18 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     return index.findFloor(keys.getZoneKey(Kind.CONVERTED_OUTLINES, zone), maxHeight);
   }
 
-  /** Returns null unless the block at {@code entry} is followed by its outline. */
-  @Nullable OutlinedBlock openAdjacentOutline(IndexEntry entry) {
-    return entry.offset() == 0 ? null : openOutline(entry, entry.location() + entry.offset());
+  /** Returns null unless the record at {@code entry} holds its outline. */
+  @Nullable OutlinedBlock openOwnOutline(IndexEntry entry) {
+    return entry.offset() == 0 ? null : openOutline(entry, entry.location(), entry.offset());
   }
 
-  private @Nullable OutlinedBlock openOutline(IndexEntry entry, long outlinePosition) {
+  private @Nullable OutlinedBlock openOutline(IndexEntry entry, long position, int offset) {
     return OutlinedBlock.open(
-        log, entry.location(), outlinePosition, store.getNetworkId(), zone, entry.sequence());
+        log,
+        new OutlinedBlock.Location(entry.location(), position, offset),
+        store.getNetworkId(),
+        zone,
+        entry.sequence());
   }
 
   public @Nullable SignedHeader findHeader(long height) {
@@ -297,7 +302,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
 
   private byte @Nullable [] findOriginal(IndexEntry entry) {
     try {
-      byte[] payload = log.read(entry.location());
+      byte[] payload = BlockRecord.decodePayload(log.read(entry.location()), log::read);
       readBytes += payload.length;
       // A segment restored from another watchtower's log passes its checksums.
       BlockHeader header = DecodedBlock.decodeHeader(payload).header();

@@ -90,15 +90,15 @@ public final class OutlineConverter {
     Cursor next = null;
     for (IndexEntry entry :
         blocks.listBlockEntries(Math.max(minHeight, convertedHeight + 1), STEP_BLOCKS)) {
-      if (blocks.openAdjacentOutline(entry) != null) {
+      if (blocks.openOwnOutline(entry) != null) {
         return new Step(notes, null);
       }
       // A corrupt block is skipped. The scrubber replaces it, and reads take the whole copy.
       byte[] payload = blocks.tryReadPayload(entry);
       if (payload != null) {
-        byte[] note = DecodedBlock.decode(payload).outlineNote().array();
-        LogNote.Outline outline = (LogNote.Outline) LogNote.decode(note);
-        notes.add(new LogNote.ConvertedOutline(outline.outline(), blocks.zone, entry.sequence()));
+        notes.add(
+            new LogNote.ConvertedOutline(
+                DecodedBlock.encodeOutline(payload), blocks.zone, entry.sequence()));
       }
       next = new Cursor(blocks.zone, entry.sequence() + 1);
       if (blocks.getReadBytes() >= STEP_BYTES) {

@@ -5,6 +5,8 @@ import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.block.BlockLocation;
+import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.BlockIndexer;
@@ -35,7 +37,7 @@ final class RunScan {
   /** Released blocks that the log has lost, and that the scan needs before it can go on. */
   record Gap(int zone, long fromHeight, long toHeight) {}
 
-  private record StoredBlock(DecodedBlock block, long position) {}
+  private record StoredBlock(DecodedBlock block, BlockLocation location) {}
 
   private static final class ZoneProgress {
     final long endHeight;
@@ -52,6 +54,7 @@ final class RunScan {
   private final IndexKeys keys;
   private final IndexBoundary start;
   private final IndexBoundary end;
+  private final RecordLog log;
   private final LogCursor cursor;
   private final Map<Integer, ZoneProgress> zones = new HashMap<>();
   private final NavigableSet<Long> damagedPositions = new TreeSet<>();
@@ -65,6 +68,7 @@ final class RunScan {
     this.keys = keys;
     this.start = IndexBoundary.decode(builder.getStartBoundary());
     this.end = IndexBoundary.decode(builder.getEndBoundary());
+    this.log = log;
     this.cursor = new LogCursor(log, start.unindexedPosition());
     for (LogNote.Released head : end.heads()) {
       zones.put(head.zone(), new ZoneProgress(head.block().height()));
@@ -90,7 +94,7 @@ final class RunScan {
       // A scan uses only the heights of its start.
       heads.add(new LogNote.Released(head.zone(), new BlockId(zone.indexedHeight, Hash.ZERO)));
       for (StoredBlock stored : zone.unreleased.values()) {
-        unindexedPosition = Math.min(unindexedPosition, stored.position);
+        unindexedPosition = Math.min(unindexedPosition, stored.location.position());
       }
     }
     return new IndexBoundary(
@@ -128,7 +132,9 @@ final class RunScan {
       indexBlock(
           zone,
           new StoredBlock(
-              block, Objects.requireNonNullElse(damagedPosition, zone.indexedPosition)));
+              block,
+              new BlockLocation(
+                  Objects.requireNonNullElse(damagedPosition, zone.indexedPosition), 0)));
     }
   }
 
@@ -150,13 +156,19 @@ final class RunScan {
     if (record == null) {
       damagedPositions.add(position);
     } else if (!LogNote.isNote(record)) {
-      BlockHeader header = DecodedBlock.decodeHeader(record).header();
+      BlockHeader header = BlockRecord.decodeHeader(record).header();
       ZoneProgress zone = zones.get(header.zone());
       if (zone != null
           && header.height() > zone.indexedHeight
           && header.height() <= zone.endHeight) {
-        zone.unreleased.put(
-            header.height(), new StoredBlock(DecodedBlock.decode(record), position));
+        byte[] payload = BlockRecord.findPayload(log, record);
+        if (payload == null) {
+          damagedPositions.add(position);
+        } else {
+          zone.unreleased.put(
+              header.height(),
+              new StoredBlock(DecodedBlock.decode(payload), BlockLocation.of(position, record)));
+        }
       }
     } else {
       LogNote note = LogNote.decode(record);
@@ -192,9 +204,10 @@ final class RunScan {
   }
 
   private void indexBlock(ZoneProgress zone, StoredBlock stored) {
-    builder.addAll(BlockIndexer.indexBlock(keys, stored.block, stored.position));
+    builder.addAll(
+        BlockIndexer.indexBlock(keys, stored.block.proven().getBlock(), stored.location));
     zone.indexedHeight = stored.block.id().height();
-    zone.indexedPosition = stored.position;
+    zone.indexedPosition = stored.location.position();
     zone.unreleased.remove(zone.indexedHeight);
   }
 

@@ -3,6 +3,7 @@ package io.nereid.watchtower.history.repair;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
+import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.index.HistoryIndex;
 import java.io.UncheckedIOException;
@@ -101,7 +102,8 @@ final class StoreScrubber {
     try {
       for (long position;
           (position = current.getPosition()) < stopPosition && isInSegment(position); ) {
-        if (current.readNext() == null) {
+        byte[] record = current.readNext();
+        if (record == null || BlockRecord.lacksBase(log, record)) {
           ranges.add(new DamagedRange(position, current.getPosition()));
         }
       }

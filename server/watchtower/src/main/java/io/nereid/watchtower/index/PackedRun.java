@@ -1,0 +1,119 @@
+package io.nereid.watchtower.index;
+
+import io.nereid.protocol.codec.Decoder;
+
+/**
+ * A local run whose records are {@link RecordDeltas}, in about 12 bytes each
+ * (journal/history-index.md).
+ *
+ * <pre>
+ * file      = groups
+ * group     = up to 127 leaves, a directory of their first records unless the file has one leaf
+ * leaf      = 16 chunks of 255 bytes, a byte that is 1 if it is dense
+ * chunk     = length, records, padding
+ * </pre>
+ */
+final class PackedRun extends LocalRun {
+  static final int LEAF_CHUNKS = 16;
+  static final int CHUNK_BYTES = 255;
+  static final int DENSE_FLAG_OFFSET = LEAF_CHUNKS * CHUNK_BYTES;
+
+  private static final int GROUP_PAGES = DIRECTORY_RECORDS + 1;
+
+  private final LocalPages pages;
+  private final long leafCount;
+
+  PackedRun(IndexStorage storage, Descriptor descriptor) {
+    long leaves = Math.ceilDiv(descriptor.packedChunkCount(), LEAF_CHUNKS);
+    long directories = leaves == 1 ? 0 : Math.ceilDiv(leaves, DIRECTORY_RECORDS);
+    super(
+        storage,
+        descriptor,
+        descriptor.packedChunkCount(),
+        directories,
+        (leaves + directories) * PAGE_BYTES);
+    this.pages = storage.localPages();
+    this.leafCount = leaves;
+  }
+
+  @Override
+  long findChunk(IndexKey key, long sequence) {
+    long leafIndex = 0;
+    if (leafCount > 1) {
+      long directoryIndex = findDirectory(key, sequence);
+      leafIndex =
+          directoryIndex * DIRECTORY_RECORDS
+              + Math.max(0, loadDirectory(directoryIndex).countUpTo(key, sequence) - 1);
+    }
+    byte[] leaf = loadLeaf(leafIndex);
+    int low = 0;
+    int high = countChunks(leafIndex);
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (RecordDeltas.compareFirst(openChunk(leaf, middle), key, sequence) <= 0) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return leafIndex * LEAF_CHUNKS + low;
+  }
+
+  @Override
+  RecordArray loadChunk(long chunkIndex) {
+    byte[] leaf = loadLeaf(chunkIndex / LEAF_CHUNKS);
+    RecordArray records = new RecordArray(leaf[DENSE_FLAG_OFFSET] == 0 ? 20 : 80);
+    RecordDeltas.decode(openChunk(leaf, (int) (chunkIndex % LEAF_CHUNKS)), records);
+    return records;
+  }
+
+  @Override
+  long getPageCount() {
+    return leafCount;
+  }
+
+  /** A group's first leaf also verifies its directory, so that a scan finds all damage. */
+  @Override
+  RecordArray readPage(long leafIndex) {
+    if (leafCount > 1 && leafIndex % DIRECTORY_RECORDS == 0) {
+      var _ = readDirectory(leafIndex / DIRECTORY_RECORDS);
+    }
+    byte[] leaf = readLeaf(leafIndex);
+    RecordArray records = new RecordArray(20 * LEAF_CHUNKS);
+    for (int chunk = 0; chunk < countChunks(leafIndex); chunk++) {
+      RecordDeltas.decode(openChunk(leaf, chunk), records);
+    }
+    return records;
+  }
+
+  @Override
+  RecordArray readDirectory(long directoryIndex) {
+    int count = (int) Math.min(DIRECTORY_RECORDS, leafCount - directoryIndex * DIRECTORY_RECORDS);
+    return RecordArray.readFrom(readFilePage(directoryIndex * GROUP_PAGES + count), count);
+  }
+
+  private int countChunks(long leafIndex) {
+    return (int)
+        Math.min(LEAF_CHUNKS, getDescriptor().packedChunkCount() - leafIndex * LEAF_CHUNKS);
+  }
+
+  private static Decoder openChunk(byte[] leaf, int chunk) {
+    return new Decoder(leaf, chunk * CHUNK_BYTES + 1, leaf[chunk * CHUNK_BYTES] & 0xff);
+  }
+
+  private byte[] loadLeaf(long leafIndex) {
+    long id = getDescriptor().id();
+    byte[] leaf = pages.recentLeaves().findPage(cacheToken, id, leafIndex);
+    leaf = leaf != null ? leaf : pages.denseLeaves().findPage(cacheToken, id, leafIndex);
+    if (leaf == null) {
+      leaf = readLeaf(leafIndex);
+      (leaf[DENSE_FLAG_OFFSET] == 0 ? pages.recentLeaves() : pages.denseLeaves())
+          .addPage(cacheToken, id, leafIndex, leaf);
+    }
+    return leaf;
+  }
+
+  private byte[] readLeaf(long leafIndex) {
+    return readFilePage(leafIndex + leafIndex / DIRECTORY_RECORDS).array();
+  }
+}
