@@ -190,7 +190,7 @@ final class HostedNode {
     // History's pools inherit this priority, so on a saturated machine they all yield to the
     // acceptor.
     loop.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
-    return new AcceptorEnvironment(acceptorLoop, network.openLane(acceptorLoop), loop);
+    return new AcceptorEnvironment(acceptorLoop, network.openLane(acceptorLoop), loop, true);
   }
 
   void schedule(Duration delay, Runnable task) {

@@ -260,7 +260,8 @@ public final class SimulatedCluster {
                       new AcceptorEnvironment(
                           env.loop(),
                           env.network(),
-                          simulation.getHost(node.name()).createDelayedExecutor()),
+                          simulation.getHost(node.name()).createDelayedExecutor(),
+                          false),
                       genesis,
                       installed,
                       storeOptions,

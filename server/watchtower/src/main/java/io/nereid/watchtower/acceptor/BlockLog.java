@@ -2,12 +2,15 @@ package io.nereid.watchtower.acceptor;
 
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.Entry;
+import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +50,16 @@ public final class BlockLog {
     long bytesSinceBooks;
   }
 
+  /** Above this, the loop verifies the next blocks while another thread syncs. */
+  private static final long MAX_LOOP_SYNC_BYTES = 256 << 10;
+
+  /** A slower disk would delay the answers to probes by more than the wake-ups that it saves. */
+  private static final long MAX_LOOP_SYNC_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final int SYNC_SMOOTHING_DIVISOR = 16;
+
+  private final EventLoop loop;
+  private final boolean maySyncOnLoop;
   private final RecordLog log;
   private final Map<Integer, ZoneRecords> zoneRecords = new HashMap<>();
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
@@ -56,8 +69,17 @@ public final class BlockLog {
   private final Set<Integer> changedZones = new TreeSet<>();
 
   private boolean isIndexFull;
+  private List<Runnable> flushCallbacks = new ArrayList<>();
+  private int runningFlushCount;
+  private long meanSyncNanos;
 
-  BlockLog(RecordLog log, Collection<ZoneChain> replayedChains, HistoryFeed feed) {
+  BlockLog(
+      RecordLog log,
+      Collection<ZoneChain> replayedChains,
+      HistoryFeed feed,
+      AcceptorEnvironment environment) {
+    this.loop = environment.loop();
+    this.maySyncOnLoop = environment.maySyncOnLoop();
     this.log = log;
     this.feed = feed;
     for (ZoneChain chain : replayedChains) {
@@ -125,8 +147,33 @@ public final class BlockLog {
     feed.addEvent(new LogEvent.NoteAppended(note, log.append(record)));
   }
 
+  /** Runs {@code callback} once every earlier record is durable. Callbacks run in order. */
   void flush(Runnable callback) {
-    log.flush(callback);
+    if (flushCallbacks.isEmpty()) {
+      // Deferred, so that the blocks of one frame share a sync.
+      loop.execute(this::startFlush);
+    }
+    flushCallbacks.add(callback);
+  }
+
+  /** A small sync blocks the loop, which saves two thread wake-ups (journal/acceptor.md). */
+  private void startFlush() {
+    List<Runnable> callbacks = flushCallbacks;
+    flushCallbacks = new ArrayList<>();
+    long startNanos = loop.nanoTime();
+    if (maySyncOnLoop
+        && runningFlushCount == 0
+        && meanSyncNanos <= MAX_LOOP_SYNC_NANOS
+        && log.getUnsyncedBytes() <= MAX_LOOP_SYNC_BYTES) {
+      log.sync();
+    }
+    runningFlushCount++;
+    log.flush(
+        () -> {
+          runningFlushCount--;
+          meanSyncNanos += (loop.nanoTime() - startNanos - meanSyncNanos) / SYNC_SMOOTHING_DIVISOR;
+          callbacks.forEach(Runnable::run);
+        });
   }
 
   /** Releases the oldest unreleased block of {@code chain}. */
@@ -146,7 +193,7 @@ public final class BlockLog {
   /** Logs the released heights, which need no sync of their own: peers would repeat them. */
   void tick() {
     if (changedZones.isEmpty() && !log.isDurable()) {
-      log.flush(() -> {});
+      flush(() -> {});
     }
     logReleasedHeights();
   }

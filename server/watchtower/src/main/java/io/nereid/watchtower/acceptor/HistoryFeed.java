@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -27,6 +28,14 @@ final class HistoryFeed {
   /** Beyond this, the reads that other nodes' messages cause are dropped. Senders repeat them. */
   private static final int MAX_QUEUED_TASKS = 4_096;
 
+  /** Who starts the next update. History wakes the acceptor only if one is waiting. */
+  private enum Flight {
+    NONE,
+    IN_FLIGHT,
+    NEXT_IS_WAITING
+  }
+
+  private final AtomicReference<Flight> flight = new AtomicReference<>(Flight.NONE);
   private final EventLoop loop;
   private final Executor historyLoop;
   private final History history;
@@ -35,8 +44,8 @@ final class HistoryFeed {
   private List<LogEvent> events = new ArrayList<>();
   private List<Consumer<History>> tasks = new ArrayList<>();
   private long queuedBytes;
-  private long inFlightBytes;
-  private boolean isSending;
+  private volatile long inFlightBytes;
+  private boolean isScheduled;
 
   HistoryFeed(
       EventLoop loop, Executor historyLoop, History history, IntFunction<ZoneState> stateOfZone) {
@@ -105,19 +114,19 @@ final class HistoryFeed {
   }
 
   private void scheduleUpdate() {
-    if (!isSending) {
-      isSending = true;
-      loop.execute(this::sendUpdate);
+    if (!isScheduled) {
+      isScheduled = true;
+      if (!flight.compareAndSet(Flight.IN_FLIGHT, Flight.NEXT_IS_WAITING)) {
+        loop.execute(this::sendUpdate);
+      }
     }
   }
 
   private void sendUpdate() {
+    isScheduled = false;
+    flight.set(Flight.IN_FLIGHT);
     inFlightBytes = queuedBytes;
     queuedBytes = 0;
-    if (events.isEmpty() && tasks.isEmpty() && changedZones.isEmpty()) {
-      isSending = false;
-      return;
-    }
     List<ZoneState> states = changedZones.stream().mapToObj(stateOfZone).toList();
     List<LogEvent> sentEvents = events;
     List<Consumer<History>> sentTasks = tasks;
@@ -128,7 +137,10 @@ final class HistoryFeed {
         () -> {
           history.applyUpdate(sentEvents, states);
           sentTasks.forEach(task -> task.accept(history));
-          loop.execute(this::sendUpdate);
+          inFlightBytes = 0;
+          if (flight.getAndSet(Flight.NONE) == Flight.NEXT_IS_WAITING) {
+            loop.execute(this::sendUpdate);
+          }
         });
   }
 }

@@ -255,7 +255,7 @@ final class ZoneStore {
             if (first.source == Source.LEADER) {
               context.syncTimer().accept(context.loop().nanoTime() - first.arrivalNanos);
             }
-            finishSync(last);
+            finishSync(last, first.source);
           });
     }
   }
@@ -293,10 +293,13 @@ final class ZoneStore {
     }
   }
 
-  private void finishSync(BlockId id) {
+  private void finishSync(BlockId id, Source source) {
     chain.markSynced(id);
     syncListeners.forEach(Runnable::run);
-    context.feed().markChanged(zone);
+    if (source != Source.LEADER) {
+      // History learns of a leader's block with its release, or at the next tick.
+      context.feed().markChanged(zone);
+    }
     releaseSettledBlocks();
     appendBlocks();
   }

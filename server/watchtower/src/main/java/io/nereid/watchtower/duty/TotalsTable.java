@@ -1,5 +1,6 @@
 package io.nereid.watchtower.duty;
 
+import com.github.luben.zstd.Zstd;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class TotalsTable implements PayoutComparison.TotalsSource {
   private static final Logger LOG = LoggerFactory.getLogger(TotalsTable.class);
 
+  private static final int COMPRESSION_LEVEL = -1;
+
   /** Counted before merging, so that a zone with few channels is flushed too. */
   private static final int MIN_FLUSH_BYTES = 1 << 20;
 
@@ -44,7 +48,24 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
   /** The rows include every block up to {@code height}, and possibly later ones. */
   private record Content(long height, Bytes rows) {
     static final Content EMPTY = new Content(0, Bytes.EMPTY);
-    static final Codec<Content> CODEC = Codec.of(Content.class).withVersion(1);
+  }
+
+  /** A {@link Content} whose rows are a Zstandard frame, since half of their bytes are zeros. */
+  private record StoredContent(long height, int rowBytes, Bytes frame) {
+    static final Codec<StoredContent> CODEC =
+        Codec.of(StoredContent.class)
+            .withVersion(2, Map.of(1, in -> compress(Codec.of(Content.class).read(in))));
+
+    static StoredContent compress(Content content) {
+      return new StoredContent(
+          content.height,
+          content.rows.size(),
+          new Bytes(Zstd.compress(content.rows.array(), COMPRESSION_LEVEL)));
+    }
+
+    Content decompress() {
+      return new Content(height, new Bytes(Zstd.decompress(frame.array(), rowBytes)));
+    }
   }
 
   private final EventLoop loop;
@@ -244,7 +265,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
               new Content(
                   validHeight, new Bytes(TotalsRows.mergeRows(stored.rows.array(), added, seed))));
           if (added.length > 0 || validHeight != stored.height) {
-            file.write(Content.CODEC.encode(merged.getFirst()));
+            file.write(StoredContent.CODEC.encode(StoredContent.compress(merged.getFirst())));
           }
         },
         () -> {
@@ -261,7 +282,10 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
 
   private Content readFile() {
     try {
-      return file.read().map(Content.CODEC::decode).orElse(Content.EMPTY);
+      return file.read()
+          .map(StoredContent.CODEC::decode)
+          .map(StoredContent::decompress)
+          .orElse(Content.EMPTY);
     } catch (CorruptDataException e) {
       LOG.warn("Rebuilding the totals of zone {}: {}", archive.getZone(), e.getMessage());
       return Content.EMPTY;

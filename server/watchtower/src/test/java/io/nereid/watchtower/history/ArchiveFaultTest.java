@@ -534,14 +534,14 @@ class ArchiveFaultTest {
     loseAPack();
     SimulatedDrive drive = host.getDrive();
     host.crash();
-    // The last page of each run.
+    // The last leaf of each run, which its directory follows.
     drive
         .copyImage()
         .files()
         .forEach(
             (path, content) -> {
               if (path.endsWith(".run") && content.size() > 4_096) {
-                drive.corruptByte(path, content.size() - 1);
+                drive.corruptByte(path, content.size() - 4_097);
               }
             });
     host.start();

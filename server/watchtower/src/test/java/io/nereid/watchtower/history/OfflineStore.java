@@ -53,7 +53,7 @@ final class OfflineStore implements History {
             (log, replayed) -> {
               chains.addAll(replayed);
               return new BlockAcceptor(
-                  new AcceptorEnvironment(loop, network, loop),
+                  new AcceptorEnvironment(loop, network, loop, false),
                   this,
                   new PrometheusMetrics(),
                   topology,

@@ -311,7 +311,7 @@ final class StoreBenchmark {
 
   private AcceptorEnvironment createAcceptorEnvironment(NodeId node) {
     NettyEventLoop loop = startLoop(node + "-acceptor");
-    return new AcceptorEnvironment(loop, createNetwork(node, loop), getLoop(node));
+    return new AcceptorEnvironment(loop, createNetwork(node, loop), getLoop(node), true);
   }
 
   private static NettyEventLoop startLoop(String name) {

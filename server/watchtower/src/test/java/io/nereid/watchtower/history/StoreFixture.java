@@ -51,6 +51,9 @@ final class StoreFixture {
   static final StoreOptions UNTRIMMED_OPTIONS =
       new StoreOptions(48, 64 << 10, 96 << 10, 32 << 10, 1_000, 64 << 10);
 
+  /** Takes effect at a watchtower's next start. */
+  boolean syncsOnLoop;
+
   /** One leadership. */
   final class Leader {
     final ScriptedZone zone;
@@ -198,7 +201,8 @@ final class StoreFixture {
                 new AcceptorEnvironment(
                     environment.loop(),
                     environment.network(),
-                    simulation.getHost(node).createDelayedExecutor()),
+                    simulation.getHost(node).createDelayedExecutor(),
+                    syncsOnLoop),
                 genesis,
                 topologies.getOrDefault(node, topology),
                 ledger,

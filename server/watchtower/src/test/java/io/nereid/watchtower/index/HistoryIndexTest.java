@@ -34,7 +34,7 @@ class HistoryIndexTest {
   private record Insertion(IndexKey key, IndexEntry entry) {}
 
   @ParameterizedTest
-  @CsvSource({"1, 1000000000", "2, 0", "3, 200000", "4, 400000", "5, 1000000"})
+  @CsvSource({"1, 1000000000", "2, 0", "3, 200000", "4, 400000", "5, 600000"})
   void agreesWithSortedMapWithinItsLocalSpace(long seed, long maxLocalBytes) {
     Simulation simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
