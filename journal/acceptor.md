@@ -85,3 +85,7 @@ Merging also kept a zone with few channels below the minimum for a flush, which 
   With 48 zones a block holds about three payments, and each block has a signature, a hash of all links' totals and an acknowledgement.
 - **Bytes.** A cross-zone payment is in three blocks, two of which repeat another zone's signed header and a proof. Three copies of 1.4 KB, with outlines and the index, are 6 KB before totals and snapshots.
   The archive already replaces such repeats with references. The log would need that too, and pages would then read a second block.
+
+## Syncing on the loop
+
+The question for separate machines: does a sync on the acceptor's loop shorten the release, where a wake-up takes 0.15 ms or, on a host that other tenants load, several? And what do the packed log and index write there?

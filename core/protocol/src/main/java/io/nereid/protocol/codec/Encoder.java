@@ -73,6 +73,12 @@ public final class Encoder {
     return this;
   }
 
+  /** Writes the first {@code byteCount} bytes, at most 8, of the big-endian {@code word}. */
+  public Encoder writeLeadingBytes(long word, int byteCount) {
+    writeLong(word).size -= Long.BYTES - byteCount;
+    return this;
+  }
+
   public Encoder writeLongs(long first, long second, long third, long fourth) {
     reserve(4 * Long.BYTES);
     byte[] target = buffer;

@@ -255,7 +255,7 @@ final class ZoneStore {
             if (first.source == Source.LEADER) {
               context.syncTimer().accept(context.loop().nanoTime() - first.arrivalNanos);
             }
-            finishSync(last, first.source);
+            finishSync(last);
           });
     }
   }
@@ -293,13 +293,10 @@ final class ZoneStore {
     }
   }
 
-  private void finishSync(BlockId id, Source source) {
+  private void finishSync(BlockId id) {
     chain.markSynced(id);
     syncListeners.forEach(Runnable::run);
-    if (source != Source.LEADER) {
-      // History learns of a leader's block with its release, or at the next tick.
-      context.feed().markChanged(zone);
-    }
+    context.feed().markChanged(zone);
     releaseSettledBlocks();
     appendBlocks();
   }

@@ -37,6 +37,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A ledger, three watchtowers with tiny buffers, and the replicas of two scripted zones. */
@@ -146,12 +147,16 @@ final class StoreFixture {
   }
 
   StoreFixture(long seed, StoreOptions options) {
+    this(seed, options, 2);
+  }
+
+  StoreFixture(long seed, StoreOptions options, int zoneCount) {
     this.options = options;
     simulation = new Simulation(seed);
     RandomGenerator random = simulation.getRandom();
     ledgerKey = SigningKey.generate(random);
     operatorKey = SigningKey.generate(random);
-    zoneKeys = List.of(SigningKey.generate(random), SigningKey.generate(random));
+    zoneKeys = Stream.generate(() -> SigningKey.generate(random)).limit(zoneCount).toList();
     genesis = createGenesis(ledgerKey, operatorKey, zoneKeys);
     topology = Topologies.create(zoneKeys.size(), 3);
     for (Topology.Node node : topology.nodes()) {
