@@ -14,14 +14,18 @@ import io.nereid.runtime.net.NodeId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,8 +63,7 @@ final class Monitor {
 
     void recordScrape(@Nullable Scrape scrape, @Nullable String failure) {
       previous = current;
-      boolean isReplica = node.name().role() == NodeId.Role.ZONE;
-      current = scrape != null && isReplica ? scrape.selectZone(node.name().zone()) : scrape;
+      current = scrape;
       error = failure;
     }
 
@@ -136,15 +139,22 @@ final class Monitor {
       return;
     }
     List<NodeId> ledgers = topology.listNames(NodeId.Role.LEDGER);
-    openRequestCount = targets.size() + ledgers.size();
-    for (Target target : targets) {
+    // The zones of a group share their ports, and each answer has all their series.
+    Collection<List<Target>> groups =
+        targets.stream()
+            .collect(
+                Collectors.groupingBy(
+                    target -> target.node.host() + ":" + target.node.peerPort(),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values();
+    openRequestCount = groups.size() + ledgers.size();
+    for (List<Target> group : groups) {
       fetchBody(
-          target.node,
+          group.getFirst().node,
           "/metrics",
-          body ->
-              target.recordScrape(
-                  Scrape.parse(loop.nanoTime(), new String(body, StandardCharsets.UTF_8)), null),
-          error -> target.recordScrape(null, error));
+          body -> recordScrapes(group, body),
+          error -> group.forEach(target -> target.recordScrape(null, error)));
     }
     // The ledger's scrape reports the failure.
     for (NodeId ledger : ledgers) {
@@ -154,6 +164,17 @@ final class Monitor {
           body -> head = Json.decode(body, LedgerHead.class),
           _ -> {});
     }
+  }
+
+  private void recordScrapes(List<Target> group, byte[] body) {
+    Scrape scrape = Scrape.parse(loop.nanoTime(), new String(body, StandardCharsets.UTF_8));
+    if (group.getFirst().node.name().role() != NodeId.Role.ZONE) {
+      group.forEach(target -> target.recordScrape(scrape, null));
+      return;
+    }
+    IntFunction<Scrape> scrapeOfZone = scrape.splitByZone();
+    group.forEach(
+        target -> target.recordScrape(scrapeOfZone.apply(target.node.name().zone()), null));
   }
 
   private void fetchBody(

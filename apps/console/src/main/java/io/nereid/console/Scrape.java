@@ -1,10 +1,16 @@
 package io.nereid.console;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One reading of a node's {@code /metrics}, by series, such as {@code name{label="value"}}. */
 record Scrape(long nanoTime, Map<String, Double> series) {
+  private static final Pattern ZONE_LABEL = Pattern.compile("(?<=[{,])zone=\"(\\d+)\",?");
+
   static Scrape parse(long nanoTime, String text) {
     Map<String, Double> series = new LinkedHashMap<>();
     text.lines()
@@ -22,21 +28,28 @@ record Scrape(long nanoTime, Map<String, Double> series) {
     return new Scrape(nanoTime, series);
   }
 
-  /** Returns a zone server's series as a process with only {@code zone} would report them. */
-  Scrape selectZone(int zone) {
-    String label = "zone=\"" + zone + "\"";
-    Map<String, Double> selected = new LinkedHashMap<>();
+  /**
+   * Returns, by zone, a zone server's series as a process with only that zone would report them.
+   */
+  IntFunction<Scrape> splitByZone() {
+    Map<String, Double> shared = new LinkedHashMap<>();
+    Map<Integer, Map<String, Double>> seriesByZone = new HashMap<>();
     series.forEach(
         (name, value) -> {
-          String unlabeled =
-              name.replace("{" + label + "}", "")
-                  .replace("{" + label + ",", "{")
-                  .replace("," + label, "");
-          if (!unlabeled.contains("{zone=") && !unlabeled.contains(",zone=")) {
-            selected.put(unlabeled, value);
+          Matcher label = ZONE_LABEL.matcher(name);
+          if (label.find()) {
+            seriesByZone
+                .computeIfAbsent(Integer.valueOf(label.group(1)), _ -> new LinkedHashMap<>())
+                .put(label.replaceFirst("").replace(",}", "}").replace("{}", ""), value);
+          } else {
+            shared.put(name, value);
           }
         });
-    return new Scrape(nanoTime, selected);
+    return zone -> {
+      Map<String, Double> selected = new LinkedHashMap<>(shared);
+      selected.putAll(seriesByZone.getOrDefault(zone, Map.of()));
+      return new Scrape(nanoTime, selected);
+    };
   }
 
   double getValue(String name) {

@@ -17,7 +17,8 @@ class TrafficTest {
         nereid_zone_submissions_total{zone="30",outcome="final"} 70
         """;
     Traffic traffic = new Traffic();
-    traffic.addInterval(Scrape.parse(0, ""), Scrape.parse(1_000_000_000, metrics).selectZone(3));
+    traffic.addInterval(
+        Scrape.parse(0, ""), Scrape.parse(1_000_000_000, metrics).splitByZone().apply(3));
     assertThat(traffic.summarize()).isEqualTo(new Traffic.Summary(5, 2, 0, null, null));
   }
 

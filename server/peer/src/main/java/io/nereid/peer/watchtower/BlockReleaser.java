@@ -48,9 +48,12 @@ public final class BlockReleaser {
   private static final int MAX_SILENT_TICKS = 40;
   private static final long WINDOW_BYTES = 8 << 20;
 
-  /** {@code startOffset} counts the bytes of the blocks appended before this one. */
+  /**
+   * @param shortPayload without {@link CheckpointBooks}
+   * @param startOffset counts the bytes of the blocks appended before this one
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-  private record PendingBlock(BlockId id, byte[] payload, long startOffset) {}
+  private record PendingBlock(BlockId id, byte[] payload, byte[] shortPayload, long startOffset) {}
 
   private record Confirmation(long round, long height, LongConsumer callback) {}
 
@@ -62,6 +65,10 @@ public final class BlockReleaser {
     boolean active;
     long syncedHeight;
     long sentHeight;
+
+    /** A block up to this one is sent again, and then whole. */
+    long maxSentHeight;
+
     long confirmedRound;
 
     /** The end of its chain when it confirmed that round. */
@@ -160,7 +167,12 @@ public final class BlockReleaser {
     }
     appendedHeight++;
     unreleased.put(
-        appendedHeight, new PendingBlock(BlockId.of(header), encodedBlock, appendedBytes));
+        appendedHeight,
+        new PendingBlock(
+            BlockId.of(header),
+            encodedBlock,
+            CheckpointBooks.omitBooks(header, encodedBlock),
+            appendedBytes));
     appendedBytes += encodedBlock.length;
     sendPendingNotice();
     targets.forEach(this::sendBlocks);
@@ -314,8 +326,11 @@ public final class BlockReleaser {
       if (block.startOffset - getBlock(baseHeight + 1).startOffset >= WINDOW_BYTES) {
         return;
       }
-      network.sendBytes(target.node, ReleaseTopics.BLOCKS.id(), block.payload);
-      target.sentHeight++;
+      boolean hasBooks =
+          target.sentHeight >= target.maxSentHeight && target.syncedHeight == target.sentHeight;
+      network.sendBytes(
+          target.node, ReleaseTopics.BLOCKS.id(), hasBooks ? block.shortPayload : block.payload);
+      target.maxSentHeight = Math.max(target.maxSentHeight, ++target.sentHeight);
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** The messages with which a zone's leader stores its blocks on watchtowers. */
 public final class ReleaseTopics {
-  /** Leader to watchtower. The watchtower stores the payload as it arrives. */
+  /** Leader to watchtower. A checkpoint may lack its {@link CheckpointBooks}. */
   public static final Topic<SignedBlock> BLOCKS = Topic.of(30, SignedBlock.class);
 
   public static final Topic<Notice> NOTICES = Topic.of(31, Notice.class);

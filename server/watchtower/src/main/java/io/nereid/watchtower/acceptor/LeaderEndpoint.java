@@ -1,6 +1,7 @@
 package io.nereid.watchtower.acceptor;
 
 import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.CheckpointBooks;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.peer.watchtower.ReleaseTopics.Acknowledgement;
 import io.nereid.peer.watchtower.ReleaseTopics.Notice;
@@ -39,7 +40,12 @@ final class LeaderEndpoint {
   void receiveBlock(NodeId replica, SignedHeader signed, byte[] payload) {
     long height = signed.header().height();
     sentHeights[replica.index()] = Math.max(sentHeights[replica.index()], height);
-    zoneStore.receiveBlock(signed, payload, BlockInbox.Source.LEADER);
+    zoneStore.receiveBlock(
+        signed,
+        height == chain.getLastHeight() + 1
+            ? CheckpointBooks.restoreBooks(signed.header(), payload, chain.getLastBooks())
+            : payload,
+        BlockInbox.Source.LEADER);
     BlockId stored = height <= chain.getSyncedHeight() ? chain.findId(height) : null;
     if (stored != null) {
       sendAcknowledgement(replica, stored, 0);

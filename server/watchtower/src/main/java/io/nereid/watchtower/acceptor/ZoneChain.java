@@ -164,6 +164,12 @@ public final class ZoneChain {
     return id.equals(findId(id.height()));
   }
 
+  Books getLastBooks() {
+    return !unreleased.isEmpty()
+        ? unreleased.lastEntry().getValue().books
+        : releasedHead == null ? emptyBooks : releasedHead.books();
+  }
+
   public boolean isExtendedBy(BlockHeader header) {
     BlockId last = getLastId();
     return header.height() == last.height() + 1 && header.priorHash().equals(last.hash());
@@ -175,11 +181,7 @@ public final class ZoneChain {
    * @throws VerificationException if they are not the books that its header names
    */
   public Books computeBooks(SignedBlock block) {
-    Books prior =
-        !unreleased.isEmpty()
-            ? unreleased.lastEntry().getValue().books
-            : releasedHead == null ? emptyBooks : releasedHead.books();
-    BooksAccumulator accumulator = new BooksAccumulator(prior);
+    BooksAccumulator accumulator = new BooksAccumulator(getLastBooks());
     block.entries().forEach(accumulator::apply);
     Books books = accumulator.toBooks();
     if (!booksHasher.computeHash(books).equals(block.header().booksHash())) {

@@ -6,6 +6,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.audit.AuditTopics.AttestedResponse;
 import io.nereid.watchtower.audit.AuditTopics.Request;
+import io.nereid.watchtower.audit.AuditTopics.RequestedZone;
 import io.nereid.watchtower.audit.AuditTopics.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ final class ReportExchange {
   private final ReportSource source;
   private final LongSupplier getLatestEpoch;
   private final Map<Long, BiConsumer<NodeId, AttestedResponse>> receivers = new HashMap<>();
+  private final Map<Integer, KnownBooks> knownBooks = new HashMap<>();
   private int openReadCount;
 
   /** Since the last response of another watchtower. */
@@ -53,12 +55,26 @@ final class ReportExchange {
   Cancellable requestReports(
       long epoch, List<Integer> zones, BiConsumer<NodeId, AttestedResponse> receiver) {
     long requestId = env.loop().getRandom().nextLong(Long.MAX_VALUE);
-    receivers.put(requestId, receiver);
+    Map<Integer, KnownBooks> namedBooks = Map.copyOf(knownBooks);
+    receivers.put(
+        requestId,
+        (sender, attested) -> {
+          int zone = attested.response().zone();
+          ZoneReport report =
+              namedBooks
+                  .getOrDefault(zone, KnownBooks.NONE)
+                  .restoreBooks(attested.response().report());
+          knownBooks.put(zone, knownBooks.getOrDefault(zone, KnownBooks.NONE).updateFrom(report));
+          receiver.accept(
+              sender, new AttestedResponse(new Response(requestId, zone, report), attested.head()));
+        });
     unansweredRequestCount++;
-    Map<NodeId, List<Integer>> zonesByWatchtower = new LinkedHashMap<>();
+    Map<NodeId, List<RequestedZone>> zonesByWatchtower = new LinkedHashMap<>();
     for (int zone : zones) {
       for (NodeId watchtower : topology.getWatchtowers(zone)) {
-        zonesByWatchtower.computeIfAbsent(watchtower, _ -> new ArrayList<>()).add(zone);
+        zonesByWatchtower
+            .computeIfAbsent(watchtower, _ -> new ArrayList<>())
+            .add(new RequestedZone(zone, namedBooks.getOrDefault(zone, KnownBooks.NONE).hash()));
       }
     }
     zonesByWatchtower.forEach(
@@ -79,7 +95,8 @@ final class ReportExchange {
   }
 
   private void answerRequest(Request request, Consumer<AttestedResponse> sender) {
-    for (int zone : request.zones()) {
+    for (RequestedZone requested : request.zones()) {
+      int zone = requested.zone();
       if (source.hasZone(zone) && openReadCount < MAX_OPEN_READS) {
         openReadCount++;
         source.readAttestedReport(
@@ -89,7 +106,12 @@ final class ReportExchange {
             (report, head) -> {
               openReadCount--;
               sender.accept(
-                  new AttestedResponse(new Response(request.requestId(), zone, report), head));
+                  new AttestedResponse(
+                      new Response(
+                          request.requestId(),
+                          zone,
+                          KnownBooks.omitBooks(report, requested.knownBooksHash())),
+                      head));
             });
       }
     }

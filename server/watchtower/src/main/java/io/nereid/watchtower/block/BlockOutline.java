@@ -106,9 +106,12 @@ public final class BlockOutline {
   /**
    * Outlines {@code block}, with whose header {@code payload} starts. Entry {@code i} lies between
    * elements {@code i} and {@code i + 1} of {@code offsets} in {@code stored}.
+   *
+   * @return the end of the outline, which starts at {@code offset} of {@code target}
    */
-  static void write(
-      ByteBuffer out,
+  static int write(
+      byte[] target,
+      int offset,
       SignedBlock block,
       MerkleTree tree,
       byte[] payload,
@@ -120,11 +123,12 @@ public final class BlockOutline {
             .putLong(basePosition + 1)
             .put(payload, 0, HEADER_BYTES)
             .array();
-    int start = out.position() + PACKED_HEADER_OFFSET;
-    int length = ZeroRuns.pack(header, 0, header.length, out.array(), start) - start;
+    ByteBuffer out = ByteBuffer.wrap(target);
+    int start = offset + PACKED_HEADER_OFFSET;
+    int length = ZeroRuns.pack(header, 0, header.length, target, start) - start;
     out.put(start - 1, (byte) length);
-    int headerChecksum = computeChecksum(out.array(), start - 1, length + 1);
-    out.putInt(headerChecksum).position(start + length);
+    int headerChecksum = computeChecksum(target, start - 1, length + 1);
+    out.putInt(offset, headerChecksum).position(start + length);
 
     int entryCount = offsets.length - 1;
     int lastArrival = -1;
@@ -149,8 +153,9 @@ public final class BlockOutline {
       out.putInt(
           groupStart,
           computeGroupChecksum(
-              headerChecksum, first / GROUP_SIZE, out.array(), groupStart, out.position()));
+              headerChecksum, first / GROUP_SIZE, target, groupStart, out.position()));
     }
+    return out.position();
   }
 
   private static void writeNodes(

@@ -87,9 +87,10 @@ public final class BlockRecord {
       end = ZeroRuns.pack(masked, offsets[index - 1], offsets[index], record, end);
       packedOffsets[index] = end;
     }
-    ByteBuffer out = ByteBuffer.wrap(record).put(FORMAT_VERSION).putInt(end).position(end);
-    BlockOutline.write(out, block, tree, masked, basePosition, record, packedOffsets);
-    return Arrays.copyOf(record, out.position());
+    ByteBuffer.wrap(record).put(FORMAT_VERSION).putInt(end);
+    return Arrays.copyOf(
+        record,
+        BlockOutline.write(record, end, block, tree, masked, basePosition, record, packedOffsets));
   }
 
   /** Returns the offset of the outline in {@code record}, or 0 if it has none. */

@@ -11,7 +11,6 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.merkle.MerkleTree;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,18 @@ public record DecodedBlock(BlockId id, ProvenBlock proven, Bytes payload, Bytes 
   /** Returns the {@link BlockOutline} of a valid block that an earlier release stored unpacked. */
   public static Bytes encodeOutline(byte[] payload) {
     Layout layout = Layout.read(payload);
-    ByteBuffer out = ByteBuffer.allocate(BlockOutline.computeMaxBytes(layout.offsets.length - 1));
-    BlockOutline.write(
-        out, layout.block, layout.tree, payload, BlockRecord.NO_BASE, payload, layout.offsets);
-    return new Bytes(Arrays.copyOf(out.array(), out.position()));
+    byte[] outline = new byte[BlockOutline.computeMaxBytes(layout.offsets.length - 1)];
+    int end =
+        BlockOutline.write(
+            outline,
+            0,
+            layout.block,
+            layout.tree,
+            payload,
+            BlockRecord.NO_BASE,
+            payload,
+            layout.offsets);
+    return new Bytes(Arrays.copyOf(outline, end));
   }
 
   /** Decodes only the header, with which {@code payload} starts. */

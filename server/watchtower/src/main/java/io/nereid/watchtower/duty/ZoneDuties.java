@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerEvent;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the ledger's state and events, and one zone's blocks, to each duty that needs them. */
 final class ZoneDuties {
+  /** While the ledger has settled all of a zone, only one in this many polls is sent. */
+  private static final int IDLE_POLL_DIVISOR = 16;
+
   private final DutyContext context;
   private final SigningKey key;
   private final ExitDuty exits;
@@ -183,8 +187,35 @@ final class ZoneDuties {
             context.zone(),
             cursors -> {
               applyCursors(cursors);
-              context.env().loop().schedule(context.schedule().getStep(), this::pollCursors);
+              schedulePoll(cursors, 1);
             });
+  }
+
+  private void schedulePoll(CursorView last, int stepCount) {
+    context
+        .env()
+        .loop()
+        .schedule(
+            context.schedule().getStep(),
+            () -> {
+              if (stepCount < IDLE_POLL_DIVISOR && isSettled(last)) {
+                schedulePoll(last, stepCount + 1);
+              } else {
+                pollCursors();
+              }
+            });
+  }
+
+  /** Cursors only rise, so once they cover the zone's blocks, later ones give no duty any work. */
+  private boolean isSettled(CursorView cursors) {
+    return cursors.links().size() >= context.getLedgerHead().getZoneCount()
+        && cursors.nextWithdrawalSequence() > context.getLink(Address.LEDGER_ZONE).sentCount()
+        && LinkSide.listAll(cursors.links().size()).stream()
+            .allMatch(
+                side ->
+                    side.countTransfers(context) <= side.countSettled(cursors)
+                        && context.getLink(side.peer()).sentCount()
+                            <= cursors.links().get(side.peer()).totals().sentCount());
   }
 
   private void applyCursors(CursorView cursors) {

@@ -85,7 +85,7 @@ final class ArchivedRun extends Run {
         .loadValue(
             new PageKey(getDescriptor().id(), number),
             loader,
-            page -> page.size() * RecordArray.RECORD_BYTES);
+            page -> (long) page.size() * RecordArray.RECORD_BYTES);
   }
 
   private int countTableRows(int partIndex) {

@@ -31,6 +31,7 @@ class IdleCheckpointTest {
 
     assertThat(getMetric("log_bytes") - initialBytes).isLessThan(50 * 500);
     assertCheckpointsAreRead();
+    fixture.simulation.runFor(Duration.ofSeconds(1)); // The last release is logged.
     getHost().crash();
     getHost().getDisk().openDirectory("index").delete("manifest");
     getHost().getDisk().openDirectory("index").delete("manifest-copy");
