@@ -23,6 +23,9 @@ public final class PowerLossAgent {
   /** Syncs hang for this long before the power fails, so that some writes are unsynced. */
   private static final Duration HANG_TIME = Duration.ofMillis(100);
 
+  /** A starved process may need several periods for its next write. */
+  private static final int MAX_HANG_PERIODS = 50;
+
   /** The agent's setting. With a {@code reportFile}, the power fails, and it gets a report. */
   public record Setting(@Nullable String reportFile) {}
 
@@ -47,6 +50,7 @@ public final class PowerLossAgent {
 
   private static long writeCount;
   private static volatile boolean isFailing;
+  private static volatile boolean hasHungSync;
 
   private PowerLossAgent() {}
 
@@ -106,6 +110,7 @@ public final class PowerLossAgent {
     }
     channel.force(includesMetadata);
     if (isFailing) {
+      hasHungSync = true;
       blockForever();
     }
     synchronized (UNSYNCED_WRITES) {
@@ -120,7 +125,9 @@ public final class PowerLossAgent {
 
   private static void losePower(Path reportFile) {
     isFailing = true;
-    LockSupport.parkNanos(HANG_TIME.toNanos());
+    for (int period = 0; period < MAX_HANG_PERIODS && !hasHungSync; period++) {
+      LockSupport.parkNanos(HANG_TIME.toNanos());
+    }
     synchronized (UNSYNCED_WRITES) {
       long lostBytes = 0;
       for (List<Write> writes : UNSYNCED_WRITES.values()) {
