@@ -123,3 +123,13 @@ for (const [unreachableNames, expectedZone, expectedNetwork, expectedLag] of [
     );
   });
 }
+
+test('a lost copy of the ledger is critical only without a leader', () => {
+  const overview = createOverview(['ledger']);
+  const assessWithLeaderGauge = (nereid_ledger_leader: number) =>
+    assessNetwork({
+      ...overview,
+      nodes: [...overview.nodes, { name: 'ledger-1', gauges: { nereid_ledger_leader } }],
+    }).tone;
+  assert.deepEqual([assessWithLeaderGauge(1), assessWithLeaderGauge(0)], ['warning', 'critical']);
+});

@@ -1,5 +1,6 @@
 package io.nereid.ledger;
 
+import io.nereid.runtime.metrics.HealthChecks;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
@@ -10,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Tells the nodes which copy leads, and lets the copy that hears the most of them take over. Every
+ * Tells the nodes which copy leads, and lets the copy that hears the most of them take over, unless it fails a health check, as with a damaged block. Every
  * node sends its subscription to each copy. Owned by the event loop.
  */
 final class LeaderAnnouncer {
@@ -22,7 +23,8 @@ final class LeaderAnnouncer {
 
   private final EventLoop loop;
   private final Network network;
-  private final LedgerCopy copy;
+  private final HealthChecks checks;
+private final LedgerCopy copy;
 
   /** The monotonic time of each node's last subscription. */
   private final Map<NodeId, Long> heardNanos = new LinkedHashMap<>();
@@ -30,7 +32,8 @@ final class LeaderAnnouncer {
   LeaderAnnouncer(Environment env, LedgerCopy copy) {
     this.loop = env.loop();
     this.network = env.network();
-    this.copy = copy;
+    this.checks = env.metrics().getHealthChecks();
+this.copy = copy;
   }
 
   void start() {
@@ -58,6 +61,6 @@ final class LeaderAnnouncer {
     Duration timeout = copy.getLeader() == null ? FOLLOWER_TIMEOUT : LEADER_TIMEOUT;
     long heardCount =
         heardNanos.values().stream().filter(it -> now - it <= timeout.toNanos()).count();
-    copy.reportReadiness(1 + (int) heardCount);
+    copy.reportReadiness(checks.isDisqualified() ? 0 : 1 + (int) heardCount);
   }
 }

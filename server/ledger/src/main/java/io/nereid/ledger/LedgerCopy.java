@@ -55,6 +55,8 @@ final class LedgerCopy {
    */
   record Checkpoint(Position files, long appliedHeight) {}
 
+  private record Offer(NodeId leader, long index) {}
+
   private final Environment env;
   private final Genesis genesis;
   private final Chain chain;
@@ -201,11 +203,11 @@ final class LedgerCopy {
     private long appliedHeight;
     private long leadershipChangeCount;
 
-    /** The leader whose snapshot this copy catches up with, if any. */
-    private @Nullable NodeId snapshotSource;
+    /** The snapshot that this copy catches up with, if any. */
+    private @Nullable Offer pendingOffer;
 
-    /** The files cover every snapshot up to this index. */
-    private long restorableIndex;
+    /** The files cover this snapshot. Another leader's may name a later position in them. */
+    private @Nullable Offer restorableOffer;
 
     @Override
     public int getSupportedVersion() {
@@ -262,17 +264,13 @@ final class LedgerCopy {
     /** The leader's files cover its snapshot, so a catch-up that starts after the offer does. */
     @Override
     public boolean prepareRestore(NodeId source, long index) {
-      if (index > restorableIndex && !source.equals(snapshotSource)) {
-        snapshotSource = source;
+      Offer offer = new Offer(source, index);
+      if (!offer.equals(restorableOffer) && !offer.equals(pendingOffer)) {
+        pendingOffer = offer;
         catchUp.start(
-            source,
-            sources -> sources.containsKey(source),
-            () -> {
-              snapshotSource = null;
-              restorableIndex = index;
-            });
+            source, sources -> sources.containsKey(source), () -> restorableOffer = offer);
       }
-      return index <= restorableIndex;
+      return offer.equals(restorableOffer);
     }
 
     @Override
@@ -291,7 +289,7 @@ final class LedgerCopy {
     @Override
     public void onLeadershipGained() {
       catchUp.cancel();
-      snapshotSource = null;
+      pendingOffer = null;
       long changeCount = ++leadershipChangeCount;
       chain.runWhenDurable(
           () -> {

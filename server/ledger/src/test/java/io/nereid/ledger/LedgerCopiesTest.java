@@ -8,6 +8,7 @@ import static io.nereid.ledger.LedgerFixture.ZONE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
 import io.nereid.peer.watchtower.BlockId;
@@ -29,19 +30,24 @@ import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedNetwork;
 import io.nereid.simulator.Topologies;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ledger's three copies under the simulator. */
@@ -216,6 +222,22 @@ class LedgerCopiesTest {
   }
 
   @Test
+  void leaderWithADamagedBlockHandsOverToACopyThatServesIt() {
+    startCluster(1, COPIES);
+    cluster.waitForBlocks(50);
+    Host damaged = waitForLeader();
+    damaged.getDrive().corruptByte("/blocks/0000000000000000.log", 5_000);
+    
+    long height = sendGet("/v1/ledger/blocks").decodeJson(LedgerBlockPage.class).blocks().size() + 1L;
+    Map<String, String> query = Map.of("from", Long.toString(height));
+    assertThat(cluster.send("GET", "/v1/ledger/blocks", query, new byte[0]).status()).isEqualTo(503);
+
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.send("GET", "/v1/ledger/blocks", query, new byte[0]).status()).isEqualTo(200);
+  }
+
+  @Test
   void leaderThatNoNodeReachesHandsOver() {
     startCluster(1, COPIES);
     Host follower = cluster.simulation.getHost(NodeId.ofWatchtower(0));
@@ -258,6 +280,57 @@ class LedgerCopiesTest {
     assertThat(listTransfers(debit)).containsExactly(IncomingTransfer.of(debit));
   }
 
+  /** {@code -Dnereid.seedCount=N} runs more schedules. */
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("nereid.seedCount", 20));
+  }
+
+  /** The disk of {@code ledger} is the only one that counts until all three have caught up. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void copiesAreAddedUnderRandomFaults(long seed) {
+    startCluster(seed, SINGLE);
+    DebitEvidence debit = includeDebit();
+    cluster.topology = COPIES;
+    NodeId.LEDGER_COPIES.stream().skip(1).forEach(cluster::startCopy);
+    RandomGenerator random = cluster.simulation.getRandom();
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    Map<Host, DiskImage> backups = new HashMap<>();
+    listCopies().forEach(copy -> backups.put(copy, copy.getDrive().copyImage()));
+    Set<Host> recovering = new HashSet<>(listOthers(cluster.ledger));
+
+    for (int step = 0; step < 40; step++) {
+      Host copy = listCopies().toList().get(random.nextInt(NodeId.LEDGER_COPIES.size()));
+      recovering.removeIf(it -> it.isRunning() && getGauge(it, "caught_up") == 1);
+      switch (random.nextInt(8)) {
+        case 0 -> copy.losePower();
+        case 1 -> copy.pause();
+        case 2 -> network.partitionOneWay(List.of(copy), listOthers(copy));
+        case 3 ->
+            network.dropMessages(
+                it ->
+                    it.topicId() == CopyTopics.RECORDS.id()
+                        && it.destination().equals(copy.getNodeId()));
+        case 4 -> {
+          if (Set.of(copy).containsAll(recovering)) {
+            recovering.add(copy);
+            copy.losePower();
+            copy.getDrive().restoreImage(backups.get(copy));
+            copy.start();
+          }
+        }
+        default -> healCopies();
+      }
+      cluster.simulation.runFor(Duration.ofMillis(random.nextInt(600)));
+    }
+    cluster.ledger.crash();
+    healCopies();
+    waitUntilCaughtUp();
+
+    assertThat(listTransfers(debit)).containsExactly(IncomingTransfer.of(debit));
+    assertThat(listCopies()).allMatch(copy -> copy.listIoFailures().isEmpty());
+  }
+
   @Test
   void copyRefusesToRunAlone() {
     startCluster(1, COPIES);
@@ -267,6 +340,12 @@ class LedgerCopiesTest {
         .rootCause()
         .hasMessageContaining("belongs to a ledger of three copies");
     cluster.ledger.crash();
+  }
+
+  private void healCopies() {
+    cluster.simulation.getNetwork().heal();
+    listCopies().forEach(Host::resume);
+    listCopies().forEach(Host::start);
   }
 
   private void startCluster(long seed, Topology topology) {

@@ -54,6 +54,10 @@ abstract class ZoneFixture {
     return 0;
   }
 
+  boolean hasLedgerCopies() {
+    return false;
+  }
+
   void pay(Account sender, Account recipient, long amount) {
     assertThat(sender.submit(sender.sign(recipient, amount))).isInstanceOf(Outcome.Final.class);
   }
@@ -102,6 +106,7 @@ abstract class ZoneFixture {
         SimulatedCluster.Options.ofZones(2)
             .withWatchtowers(6)
             .withGateways(getGatewayCount())
+            .withLedgerCopies(hasLedgerCopies())
             .withBlockIntervalMillis(250)
             .withChallengeWindow(getChallengeWindow()),
         getZoneOptions(),

@@ -81,6 +81,7 @@ public final class HealthRules {
           .map(it -> new Problem(node.name(), null, it.check(), it.disqualifying(), it.message()))
           .forEach(problems::add);
       node.findStatus(NodeId.Role.LEDGER, LedgerStatus.class)
+          .filter(_ -> node.isSingleLedger() || node.isLeader())
           .ifPresent(status -> checkLedger(node, status, problems));
       node.findStatus(NodeId.Role.ZONE, ReplicaStatus.class)
           .ifPresent(status -> checkLedgerLag(node.name(), status.ledgerHeight(), head, problems));
