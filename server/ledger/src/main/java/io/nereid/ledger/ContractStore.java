@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Recovers the contract from its snapshot and the later blocks. Owned by the event loop. */
 final class ContractStore {
-  /** Bounds a restart's replay, counted in instructions, events and weighted blocks. */
-  static final int DEFAULT_SNAPSHOT_INTERVAL = 100_000;
-
   /** A larger state has rarer snapshots, so that each unit of replay costs a bounded write. */
   private static final int RECORDS_PER_REPLAY_WEIGHT = 256;
 

@@ -1,9 +1,9 @@
 package io.nereid.ledger;
 
-import io.nereid.runtime.metrics.HealthChecks;
 import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.metrics.HealthChecks;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
@@ -11,8 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Tells the nodes which copy leads, and lets the copy that hears the most of them take over, unless it fails a health check, as with a damaged block. Every
- * node sends its subscription to each copy. Owned by the event loop.
+ * Tells the nodes which copy leads, and lets the copy that hears the most of them take over, unless
+ * it fails a health check, as with a damaged block. Every node sends its subscription to each copy.
+ * Owned by the event loop.
  */
 final class LeaderAnnouncer {
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(1);
@@ -24,7 +25,7 @@ final class LeaderAnnouncer {
   private final EventLoop loop;
   private final Network network;
   private final HealthChecks checks;
-private final LedgerCopy copy;
+  private final LedgerCopy copy;
 
   /** The monotonic time of each node's last subscription. */
   private final Map<NodeId, Long> heardNanos = new LinkedHashMap<>();
@@ -33,7 +34,7 @@ private final LedgerCopy copy;
     this.loop = env.loop();
     this.network = env.network();
     this.checks = env.metrics().getHealthChecks();
-this.copy = copy;
+    this.copy = copy;
   }
 
   void start() {

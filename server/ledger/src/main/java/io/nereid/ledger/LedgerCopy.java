@@ -13,10 +13,11 @@ import io.nereid.replication.RaftLog;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.replication.ServerLatency;
 import io.nereid.replication.SingleMemberLog;
-import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.metrics.LabeledMetrics;
+import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +61,7 @@ final class LedgerCopy {
   private final Environment env;
   private final Genesis genesis;
   private final Chain chain;
-  private final SnapshotPolicy snapshotPolicy;
+  private final LedgerOptions options;
   private final boolean hasPeers;
   private final LongConsumer blockTimer;
   private final List<Runnable> leadershipListeners = new ArrayList<>();
@@ -72,16 +73,12 @@ final class LedgerCopy {
   private @Nullable Leader leader;
 
   LedgerCopy(
-      Environment env,
-      Genesis genesis,
-      boolean hasPeers,
-      Chain chain,
-      SnapshotPolicy snapshotPolicy) {
+      Environment env, Genesis genesis, boolean hasPeers, Chain chain, LedgerOptions options) {
     this.env = env;
     this.genesis = genesis;
     this.hasPeers = hasPeers;
     this.chain = chain;
-    this.snapshotPolicy = snapshotPolicy;
+    this.options = options;
     this.blockTimer =
         env.metrics()
             .registerTimer("nereid_ledger_block_seconds", "Time to build and commit a block");
@@ -163,18 +160,22 @@ final class LedgerCopy {
                     && !sources.containsValue(CopyTopics.Membership.SINGLE)),
         () -> {
           LOG.info("Joins the ledger's copies at block {}", chain.getHeight());
-          log =
+          // The label keeps the log's health checks from replacing the chain's.
+          Metrics metrics = new LabeledMetrics(env.metrics(), "log", "ledger");
+          ReplicatedLog joined =
               RaftLog.start(
                   new Environment(
                       env.loop(),
                       env.network(),
                       env.disk().openDirectory(LOG_DIRECTORY),
                       env.router(),
-                      env.metrics()),
+                      metrics),
                   new LogId(genesis.computeNetworkId(), "ledger/" + LOG_DIRECTORY),
                   new Machine(),
-                  snapshotPolicy,
+                  options.getLogSnapshotPolicy(),
                   new ServerLatency());
+          joined.avoidElections(options.leaderTimeout());
+          log = joined;
         });
   }
 

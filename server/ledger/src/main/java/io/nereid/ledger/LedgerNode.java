@@ -8,7 +8,6 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
-import io.nereid.replication.SnapshotPolicy;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.Metrics;
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * over HTTP.
  */
 public final class LedgerNode {
-  /** The replicated log's snapshots have a few bytes, so it takes them more often. */
-  private static final int LOG_SNAPSHOTS_PER_INTERVAL = 10;
-
   private final Chain chain;
   private final LedgerCopy copy;
   private @Nullable Integer maxChannels;
@@ -54,39 +50,29 @@ public final class LedgerNode {
       Topology topology,
       SigningKey ledgerKey,
       long fallbackWindow) {
-    return start(
-        environment,
-        genesis,
-        topology,
-        ledgerKey,
-        fallbackWindow,
-        ContractStore.DEFAULT_SNAPSHOT_INTERVAL);
+    return start(environment, genesis, topology, ledgerKey, fallbackWindow, LedgerOptions.DEFAULT);
   }
 
-  /** Also sets the instructions and events between two snapshots, where a block counts as 50. */
   public static LedgerNode start(
       Environment environment,
       Genesis genesis,
       Topology topology,
       SigningKey ledgerKey,
       long fallbackWindow,
-      int snapshotInterval) {
+      LedgerOptions options) {
     Ranges.require("fallback_window", fallbackWindow, genesis.challengeWindow(), Long.MAX_VALUE);
     if (!ledgerKey.getPublicKey().equals(genesis.ledgerKey())) {
       throw new IllegalArgumentException(
           "ledgerKey is " + ledgerKey.getPublicKey() + ", expected " + genesis.ledgerKey());
     }
-    Chain chain = new Chain(environment, genesis, ledgerKey, fallbackWindow, snapshotInterval);
+    Chain chain =
+        new Chain(environment, genesis, ledgerKey, fallbackWindow, options.snapshotInterval());
     LedgerHead head = chain.getHead();
     if (head != null) {
       topology.requireZones(head);
     }
-    SnapshotPolicy policy =
-        new SnapshotPolicy(
-            Math.ceilDiv(snapshotInterval, LOG_SNAPSHOTS_PER_INTERVAL),
-            SnapshotPolicy.DEFAULT.minLogBytes());
     LedgerCopy copy =
-        new LedgerCopy(environment, genesis, topology.hasLedgerCopies(), chain, policy);
+        new LedgerCopy(environment, genesis, topology.hasLedgerCopies(), chain, options);
     new PeerService(environment, genesis, topology, ledgerKey, chain, copy).start();
     new LedgerApi(environment, genesis, topology, chain, copy).start();
     LedgerNode node = new LedgerNode(chain, copy);

@@ -38,7 +38,7 @@ final class LedgerCluster {
   static final Duration TIMEOUT = Duration.ofMinutes(30);
 
   final Genesis genesis = createGenesis(ZONE_COUNT, WINDOW);
-  private final int snapshotInterval;
+  private final LedgerOptions options;
 
   /** Every head that any copy has stored. */
   final Set<LedgerHead> signedHeads = new HashSet<>();
@@ -56,12 +56,12 @@ final class LedgerCluster {
   NodeId target = NodeId.LEDGER;
 
   LedgerCluster(long seed) {
-    this(seed, Topologies.create(ZONE_COUNT, 3), ContractStore.DEFAULT_SNAPSHOT_INTERVAL);
+    this(seed, Topologies.create(ZONE_COUNT, 3), LedgerOptions.DEFAULT);
   }
 
-  LedgerCluster(long seed, Topology topology, int snapshotInterval) {
+  LedgerCluster(long seed, Topology topology, LedgerOptions options) {
     this.topology = topology;
-    this.snapshotInterval = snapshotInterval;
+    this.options = options;
     simulation = new Simulation(seed);
     topology.listNames(NodeId.Role.LEDGER).forEach(this::startCopy);
     ledger = simulation.getHost(NodeId.LEDGER);
@@ -79,12 +79,7 @@ final class LedgerCluster {
         topology.getNode(copy),
         environment ->
             LedgerNode.start(
-                    environment,
-                    genesis,
-                    topology,
-                    LEDGER,
-                    genesis.challengeWindow(),
-                    snapshotInterval)
+                    environment, genesis, topology, LEDGER, genesis.challengeWindow(), options)
                 .addHeadListener(signedHeads::add));
   }
 

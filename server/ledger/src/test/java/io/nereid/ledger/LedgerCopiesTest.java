@@ -8,13 +8,13 @@ import static io.nereid.ledger.LedgerFixture.ZONE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.DepositView;
 import io.nereid.protocol.api.IncomingTransfer;
+import io.nereid.protocol.api.LedgerBlockPage;
 import io.nereid.protocol.api.LedgerStatus;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.codec.Bytes;
@@ -57,7 +57,7 @@ class LedgerCopiesTest {
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(10);
 
   /** The replicated log takes a snapshot about every 20 entries. */
-  private static final int SNAPSHOT_INTERVAL = 200;
+  private static final LedgerOptions OPTIONS = new LedgerOptions(200, Duration.ofMillis(400));
 
   private final LedgerFixture fixture = new LedgerFixture();
   private final ModelZone zone = fixture.zones.getFirst();
@@ -92,6 +92,29 @@ class LedgerCopiesTest {
 
     assertThat(listTransfers(debit)).containsExactly(IncomingTransfer.of(debit));
     assertThat(fetchZoneBlocks(1)).isEqualTo(zoneBlocks);
+  }
+
+  @Test
+  void stalledOrSlowLeaderKeepsItsQueueAndASilentOneIsReplaced() {
+    cluster = new LedgerCluster(1, COPIES, LedgerOptions.DEFAULT);
+    waitUntilCaughtUp();
+    Host leader = waitForLeader();
+    long term = leader.getMetrics().sumValues("nereid_raft_term");
+    Claim.Deposit deposit = fixture.signDeposit(alice, 100);
+    assertThat(cluster.post(deposit)).isEqualTo(ClaimResult.QUEUED);
+
+    leader.pause();
+    cluster.simulation.runFor(Duration.ofMillis(2_500));
+    leader.resume();
+    leader.getDrive().setLatency(Duration.ofMillis(40));
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(leader.getMetrics().sumValues("nereid_raft_term")).isEqualTo(term);
+    assertThat(cluster.post(deposit)).isEqualTo(ClaimResult.DONE);
+    leader.losePower();
+    long height = cluster.headers.lastKey();
+    cluster.simulation.runUntil(
+        () -> cluster.headers.lastKey() > height + 1, Duration.ofSeconds(5));
   }
 
   @Test
@@ -199,7 +222,8 @@ class LedgerCopiesTest {
     long height = cluster.headers.lastKey();
     cluster.simulation.runUntil(() -> cluster.headers.lastKey() > height + 1, FAILOVER_TIMEOUT);
 
-    assertThat(lagging.getMetrics().getValue("nereid_raft_installed_snapshots_total")).isPositive();
+    assertThat(lagging.getMetrics().sumValues("nereid_raft_installed_snapshots_total"))
+        .isPositive();
     listOthers(leader).getLast().start();
     waitUntilCaughtUp();
     makeLeader(lagging);
@@ -227,14 +251,17 @@ class LedgerCopiesTest {
     cluster.waitForBlocks(50);
     Host damaged = waitForLeader();
     damaged.getDrive().corruptByte("/blocks/0000000000000000.log", 5_000);
-    
-    long height = sendGet("/v1/ledger/blocks").decodeJson(LedgerBlockPage.class).blocks().size() + 1L;
+
+    long height =
+        sendGet("/v1/ledger/blocks").decodeJson(LedgerBlockPage.class).blocks().size() + 1L;
     Map<String, String> query = Map.of("from", Long.toString(height));
-    assertThat(cluster.send("GET", "/v1/ledger/blocks", query, new byte[0]).status()).isEqualTo(503);
+    assertThat(cluster.send("GET", "/v1/ledger/blocks", query, new byte[0]).status())
+        .isEqualTo(503);
 
-    cluster.simulation.runFor(Duration.ofSeconds(3));
+    cluster.simulation.runFor(Duration.ofSeconds(4));
 
-    assertThat(cluster.send("GET", "/v1/ledger/blocks", query, new byte[0]).status()).isEqualTo(200);
+    assertThat(cluster.send("GET", "/v1/ledger/blocks", query, new byte[0]).status())
+        .isEqualTo(200);
   }
 
   @Test
@@ -349,7 +376,7 @@ class LedgerCopiesTest {
   }
 
   private void startCluster(long seed, Topology topology) {
-    cluster = new LedgerCluster(seed, topology, SNAPSHOT_INTERVAL);
+    cluster = new LedgerCluster(seed, topology, OPTIONS);
     if (topology.hasLedgerCopies()) {
       waitUntilCaughtUp();
     }

@@ -29,6 +29,7 @@ final class LeaderTimeout {
 
   private int remainingWindowTicks;
   private int timeoutTicks = MIN_TICKS;
+  private int minTicks = MIN_TICKS;
   private int ticksSinceChange;
 
   /** The term of the last message from a leader, or -1. */
@@ -37,7 +38,11 @@ final class LeaderTimeout {
   private long leaderSilenceTicks;
 
   int getTicks() {
-    return timeoutTicks;
+    return Math.max(minTicks, timeoutTicks);
+  }
+
+  void setMinTicks(int ticks) {
+    minTicks = ticks;
   }
 
   /** Counts one tick, which ran {@code lateTicks} after it was due. */

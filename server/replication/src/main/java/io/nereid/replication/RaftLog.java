@@ -55,6 +55,7 @@ public final class RaftLog implements ReplicatedLog {
 
   private @Nullable Leadership leadership;
   private @Nullable NodeId preferredLeader;
+  private boolean handsOverIfSlow = true;
   private int readiness;
   private long leaderCommitIndex;
   private long tickCount;
@@ -250,6 +251,12 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void avoidElections(Duration timeout) {
+    leaderTimeout.setMinTicks((int) timeout.dividedBy(TICK));
+    handsOverIfSlow = false;
+  }
+
+  @Override
   public void reportReadiness(int newReadiness) {
     readiness = newReadiness;
     NodeId leader = getLeader();
@@ -386,7 +393,7 @@ public final class RaftLog implements ReplicatedLog {
             preferredLeader == null);
     if (current.isDiskLagging()) {
       transferLeadership(() -> {});
-    } else if (!fasterFollowers.isEmpty()) {
+    } else if (handsOverIfSlow && !fasterFollowers.isEmpty()) {
       LOG.warn(
           "{} stays slow, with a service time of {} ms, and hands over to one of {}",
           localNode,

@@ -2,6 +2,7 @@ package io.nereid.replication;
 
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.function.Consumer;
 
@@ -113,6 +114,12 @@ public interface ReplicatedLog extends CommandLog {
    * reported a readiness no lower than this replica's.
    */
   void setPreferredLeader(NodeId peer);
+
+  /**
+   * For a state machine that loses more by an election than by a stall: this replica waits at least
+   * {@code leaderTimeout} for a silent leader, and as a leader does not hand over for being slow.
+   */
+  void avoidElections(Duration leaderTimeout);
 
   /** Leaves the group. The state machine receives no further call, not even a leadership loss. */
   void stop();

@@ -3,6 +3,7 @@ package io.nereid.harness;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
+import io.nereid.ledger.LedgerOptions;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.SupportAgents;
@@ -59,8 +60,11 @@ public final class SimulatedCluster {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long TREASURY_BALANCE = 1L << 60;
 
-  /** About four blocks, so that a short run restarts the ledger from a snapshot. */
-  private static final int LEDGER_SNAPSHOT_INTERVAL = 200;
+  /**
+   * So that a short run restarts the ledger from a snapshot, and a short fault deposes its leader.
+   */
+  private static final LedgerOptions LEDGER_OPTIONS =
+      new LedgerOptions(200, Duration.ofMillis(400));
 
   /** The size and genesis parameters of a cluster. */
   public record Options(
@@ -296,7 +300,7 @@ public final class SimulatedCluster {
     NodeId node = env.network().getLocalNode();
     LedgerNode ledger =
         LedgerNode.start(
-            env, genesis, installed, ledgerKey, getFallbackWindow(node), LEDGER_SNAPSHOT_INTERVAL);
+            env, genesis, installed, ledgerKey, getFallbackWindow(node), LEDGER_OPTIONS);
     ledger.addHeadListener(head -> ledgerHeadListener.accept(node, head));
     ledgerNodes.put(node, ledger);
   }

@@ -2,6 +2,7 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.protocol.api.Outcome;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
@@ -38,7 +39,9 @@ class LedgerFailoverTest extends ZoneFixture {
     }
     watchtowers.getLast().crash();
 
-    pay(alice, carol, 1);
+    HttpRequest payment = SimulatedCluster.createPost("/v1/transfers", alice.sign(carol, 1));
+    assertThat(cluster.fetch(cluster.waitForLeader(0), payment).decodeJson(Outcome.class))
+        .isInstanceOf(Outcome.Final.class);
   }
 
   @ParameterizedTest
