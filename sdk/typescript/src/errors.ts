@@ -79,7 +79,7 @@ export function requireEvidence(condition: boolean, problem: string): asserts co
   if (!condition) throw new VerificationError(problem);
 }
 
-export function requireEqual<T extends string | number | bigint>(
+export function requireEqual<T extends string | number | bigint | undefined>(
   field: string,
   actual: T,
   expected: T,

@@ -39,10 +39,12 @@ export {
 } from './protocol/channel-types.js';
 export type { ExitView } from './protocol/claims.js';
 export { type KeyOptions, SigningKey } from './protocol/ed25519.js';
+export type { ActiveGrant, Grant, GrantList, Limits } from './protocol/grant-types.js';
 export { AuditProof, type Currency, Genesis, LedgerHead } from './protocol/ledger-types.js';
 export { Delegation } from './protocol/signing.js';
 export { Verifier } from './protocol/verifier.js';
 export type { DepositParams, DepositResult } from './wallet/deposit.js';
+export { DeviceAuthorization, type DeviceParams } from './wallet/devices.js';
 export { IndexedDbStore } from './wallet/indexed-db-store.js';
 export {
   formatKeyFile,

@@ -18,7 +18,6 @@ import { Submission } from '../src/protocol/channel-types.js';
 import { Claim } from '../src/protocol/claims.js';
 import { computeNetworkId, computeTransferId, hashBooks, hashInitialState } from '../src/protocol/hashes.js';
 import { DepositClaim } from '../src/protocol/ledger-types.js';
-import { encodeMessage, Tag } from '../src/protocol/messages.js';
 import {
   buildTransfer,
   computeDepositId,
@@ -43,7 +42,7 @@ test('identifiers match the vectors', () => {
   assert.equal(formatAddress(0, senderKey.publicKey), terms.sender);
   assert.equal(formatAddress(1, recipientKey.publicKey), terms.recipient);
   assert.equal(hashInitialState(terms.networkId, terms.sender), terms.priorStateHash);
-  assert.equal(bytesToHex(encodeMessage(Tag.TRANSFER, Transfer, terms)), vectors.transfer_message);
+  assert.equal(bytesToHex(encode(Transfer, terms)), vectors.transfer_message);
   assert.equal(computeTransferId(terms), vectors.transfer_id);
   assert.equal(
     hashBooks({ titlesTotal: 0n, exitPayoutsSeen: 0n, ledger: link, peers: [link, link] }),

@@ -2,6 +2,7 @@ import { type Address, parseAddress } from '../encoding/address.js';
 import { requireEqual, ZoneSealedError } from '../errors.js';
 import { ChannelView } from '../protocol/api-types.js';
 import { ChannelEvidence, TitleProof, type Totals, type Transfer } from '../protocol/channel-types.js';
+import { GrantList } from '../protocol/grant-types.js';
 import { computeTransferId } from '../protocol/hashes.js';
 import type { Verifier } from '../protocol/verifier.js';
 import { Chain } from './chain.js';
@@ -139,6 +140,13 @@ export class Channel {
     const view = await this.runCall(options, (signal) => this.#endpoint.read(ChannelView, '', signal));
     this.network.clock.advanceTo(view.zoneTime);
     return view;
+  }
+
+  /** Returns the zone's unsigned list of the channel's devices, with its policy. */
+  async listGrants(options: CallOptions = {}): Promise<GrantList> {
+    const { zone } = parseAddress(this.address);
+    if (this.network.isKnownSealed(zone)) throw new ZoneSealedError(zone);
+    return this.runCall(options, (signal) => this.#endpoint.read(GrantList, '/grants', signal));
   }
 
   /** Returns a verified proof that the channel's title is inside its zone's newest checkpoint. */

@@ -13,7 +13,7 @@ export interface Codec<T> {
 
 export type ValueOf<C> = C extends Codec<infer T> ? T : never;
 
-interface OptionalCodec<T> extends Codec<T | undefined> {
+export interface OptionalCodec<T> extends Codec<T | undefined> {
   readonly isOptional: true;
 }
 

@@ -21,6 +21,11 @@ export const ErrorCode = enumeration([
   'unavailable',
   'transfer_refused',
   'claim_rejected',
+  'unknown_grant',
+  'grant_ended',
+  'sequence_taken',
+  'order_rejected',
+  'not_enabled',
 ]);
 export type ErrorCode = ValueOf<typeof ErrorCode>;
 

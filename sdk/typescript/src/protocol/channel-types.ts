@@ -3,6 +3,8 @@
 import { address } from '../encoding/address.js';
 import {
   type Codec,
+  decode,
+  encode,
   enumeration,
   FORMAT_VERSION,
   list,
@@ -21,6 +23,7 @@ import {
   u32,
   u64,
 } from '../encoding/primitives.js';
+import { GrantChain } from './grant-types.js';
 import { Tag } from './messages.js';
 
 export const MAX_REFERENCE_BYTES = 128;
@@ -46,27 +49,60 @@ export const transferPrefixFields = {
 };
 export const transferSuffixFields = { expiresAt: u64, reference: referenceText };
 
-export const Transfer = struct({ ...transferPrefixFields, nextStateHash: hash, ...transferSuffixFields });
-export type Transfer = ValueOf<typeof Transfer>;
+/** A transfer or a state has this version if it has a `grantId` or a `split`. */
+export const EXTENDED_VERSION = 2;
+export const transferExtensionFields = {
+  grantId: optional(hash),
+  split: optional(struct({ index: u32, count: u32, hash })),
+};
 
-const transferMessage: Codec<Transfer> = {
-  ...Transfer,
+const plainFields = { ...transferPrefixFields, nextStateHash: hash, ...transferSuffixFields };
+const PlainTransfer = struct(plainFields);
+const ExtendedTransfer = struct({ ...plainFields, ...transferExtensionFields });
+export type Transfer = ValueOf<typeof ExtendedTransfer>;
+
+export const isExtended = ({ grantId, split }: Pick<Transfer, 'grantId' | 'split'>): boolean =>
+  grantId !== undefined || split !== undefined;
+
+/** Its binary encoding is the signed message. */
+export const Transfer: Codec<Transfer> = {
+  ...ExtendedTransfer,
   write(writer, value) {
     writer.writeByte(Tag.TRANSFER);
-    writer.writeByte(FORMAT_VERSION);
-    Transfer.write(writer, value);
+    writer.writeByte(isExtended(value) ? EXTENDED_VERSION : FORMAT_VERSION);
+    (isExtended(value) ? ExtendedTransfer : PlainTransfer).write(writer, value);
   },
   read(reader) {
-    for (const expected of [Tag.TRANSFER, FORMAT_VERSION]) {
-      const byte = reader.readByte();
-      if (byte !== expected) rejectValue(`the byte ${expected} of a transfer's tag and version`, byte);
-    }
-    return Transfer.read(reader);
+    const [tag, version] = [reader.readByte(), reader.readByte()];
+    if (tag !== Tag.TRANSFER) rejectValue(`the byte ${Tag.TRANSFER} of a transfer's tag`, tag);
+    if (version === FORMAT_VERSION) return PlainTransfer.read(reader);
+    if (version !== EXTENDED_VERSION) rejectValue("the byte 1 or 2 of a transfer's version", version);
+    const terms = ExtendedTransfer.read(reader);
+    return isExtended(terms) ? terms : rejectValue('version 1 without grant_id and split', version);
   },
 };
 
-export const SignedTransfer = struct({ terms: transferMessage, signature });
-export type SignedTransfer = ValueOf<typeof SignedTransfer>;
+const signedFields = { terms: Transfer, signature };
+const SignedTerms = struct(signedFields);
+const SignedTransferJson = struct({ ...signedFields, grants: optional(GrantChain) });
+export type SignedTransfer = ValueOf<typeof SignedTransferJson>;
+
+/** In binary, the grants follow their length, exactly if the terms have a `grantId`. */
+export const SignedTransfer: Codec<SignedTransfer> = {
+  ...SignedTransferJson,
+  write(writer, value) {
+    SignedTerms.write(writer, value);
+    if (value.terms.grantId === undefined) return;
+    const grants = encode(GrantChain, value.grants ?? rejectValue('the grants of grant_id', undefined));
+    writer.writeUint32(grants.length);
+    writer.writeBytes(grants);
+  },
+  read(reader) {
+    const signed = SignedTerms.read(reader);
+    if (signed.terms.grantId === undefined) return signed;
+    return { ...signed, grants: decode(GrantChain, reader.readBytes(reader.readUint32())) };
+  },
+};
 
 export const Submission = struct({ transfer: SignedTransfer, opening: StateOpening });
 export type Submission = ValueOf<typeof Submission>;
@@ -92,6 +128,10 @@ export type SignedHeader = ValueOf<typeof SignedHeader>;
 export const Inclusion = struct({ block: SignedHeader, index: u32, path: list(hash) });
 export type Inclusion = ValueOf<typeof Inclusion>;
 
+/** The proof that a channel's zone has logged a grant. */
+export const GrantEvidence = struct({ grants: GrantChain, inclusion: Inclusion });
+export type GrantEvidence = ValueOf<typeof GrantEvidence>;
+
 export const DebitEvidence = struct({ transfer: SignedTransfer, linkSequence: u64, inclusion: Inclusion });
 export type DebitEvidence = ValueOf<typeof DebitEvidence>;
 
@@ -111,6 +151,10 @@ export const RefusalReason = enumeration([
   'net_debit_cap',
   'below_minimum_withdrawal',
   'channel_limit',
+  'grant_inactive',
+  'grant_limit',
+  'channel_frozen',
+  'policy_limit',
 ]);
 export type RefusalReason = ValueOf<typeof RefusalReason>;
 

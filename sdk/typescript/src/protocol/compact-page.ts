@@ -2,6 +2,7 @@
 // The page's codec then checks the values.
 import { ByteReader, type Bytes, ByteWriter } from '../encoding/bytes.js';
 import { FORMAT_VERSION, readFlag, rejectValue } from '../encoding/codec.js';
+import { EXTENDED_VERSION } from './channel-types.js';
 
 export const COMPACT_PAGE_MEDIA_TYPE = 'application/vnd.nereid.page';
 
@@ -51,7 +52,8 @@ class Expander {
   }
 
   #copyDebit(): void {
-    this.#copyBytes(2); // The transfer's tag and version.
+    const prefix = this.#reader.readBytes(2); // The transfer's tag and version.
+    this.#writer.writeBytes(prefix);
     this.#shareHash(); // network_id
     this.#copyAddress();
     this.#copyAddress();
@@ -60,9 +62,25 @@ class Expander {
     this.#shareHash(); // next_state_hash
     this.#copyInteger(8); // expires_at
     this.#copyBytes(this.#copyInteger(4)); // reference
+    const hasGrants = prefix[1] === EXTENDED_VERSION && this.#copyExtension();
     this.#copyBytes(SIGNATURE_BYTES);
+    if (hasGrants) {
+      const byteCount = this.#copyInteger(4);
+      this.#shareValue(byteCount, () => this.#copyBytes(byteCount));
+    }
     this.#copyInteger(8); // link_sequence
     this.#copyInclusion();
+  }
+
+  /** Returns whether `grant_id` is present. */
+  #copyExtension(): boolean {
+    const hasGrantId = this.#copyPresence();
+    if (hasGrantId) this.#shareHash();
+    if (this.#copyPresence()) {
+      this.#copyIntegers(4, 4); // index, count
+      this.#shareHash();
+    }
+    return hasGrantId;
   }
 
   #copyTotalsAndSalt(): void {

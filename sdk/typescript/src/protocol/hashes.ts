@@ -9,21 +9,28 @@ import {
   Books,
   Checkpoint,
   CreditState,
+  EXTENDED_VERSION,
   type Inclusion,
+  isExtended,
   RefusalReason,
   StateOpening,
   type TitleProof,
   Transfer,
+  transferExtensionFields,
   transferPrefixFields,
   transferSuffixFields,
 } from './channel-types.js';
+import { GrantChain } from './grant-types.js';
 import { Genesis } from './ledger-types.js';
 import { hashBytes, hashMessage, Tag } from './messages.js';
 
 const CHECKPOINT_VARIANT = 8;
+const GRANTED_VARIANT = 18;
 const TITLE_NODE_VERSION = 2;
 
-const State = struct({ ...transferPrefixFields, ...transferSuffixFields, opening: StateOpening });
+const stateFields = { ...transferPrefixFields, ...transferSuffixFields, opening: StateOpening };
+const State = struct(stateFields);
+const ExtendedState = struct({ ...stateFields, ...transferExtensionFields });
 const InitialState = struct({ networkId: hash, channel: address });
 const DebitLeaf = struct({ id: hash, linkSequence: u64 });
 const CreditLeaf = struct({ id: hash, creditStateHash: hash });
@@ -33,10 +40,12 @@ const TitleNode = struct({ left: hash, right: hash });
 
 export const computeNetworkId = (genesis: Genesis): Hex => hashMessage(Tag.GENESIS, Genesis, genesis);
 
-export const computeTransferId = (transfer: Transfer): Hex => hashMessage(Tag.TRANSFER, Transfer, transfer);
+export const computeTransferId = (transfer: Transfer): Hex => hashBytes(encode(Transfer, transfer));
 
 export const hashState = (transfer: Omit<Transfer, 'nextStateHash'>, opening: StateOpening): Hex =>
-  hashMessage(Tag.STATE, State, { ...transfer, opening });
+  isExtended(transfer)
+    ? hashBytes(encode(ExtendedState, { ...transfer, opening }, [Tag.STATE, EXTENDED_VERSION]))
+    : hashMessage(Tag.STATE, State, { ...transfer, opening });
 
 export const hashInitialState = (networkId: Hex, channel: Address): Hex =>
   hashMessage(Tag.INITIAL_STATE, InitialState, { networkId, channel });
@@ -56,6 +65,9 @@ export const hashRefusalLeaf = (id: Hex, reason: RefusalReason): Hex =>
 
 export const hashCheckpointLeaf = (checkpoint: Checkpoint): Hex =>
   hashBytes(encode(Checkpoint, checkpoint, [Tag.ENTRY_LEAF, FORMAT_VERSION, CHECKPOINT_VARIANT]));
+
+export const hashGrantLeaf = (grants: GrantChain): Hex =>
+  hashBytes(encode(GrantChain, grants, [Tag.ENTRY_LEAF, FORMAT_VERSION, GRANTED_VARIANT]));
 
 const merkleNodeMessage = new Uint8Array(66);
 merkleNodeMessage.set([Tag.MERKLE_NODE, FORMAT_VERSION]);

@@ -11,6 +11,8 @@ export const Tag = {
   INITIAL_STATE: 0x04,
   CREDIT_STATE: 0x05,
   HOME_KEY: 0x09,
+  GRANT: 0x0c,
+  GRANT_REVOCATION: 0x0d,
 
   BLOCK_HEADER: 0x10,
   BOOKS: 0x11,

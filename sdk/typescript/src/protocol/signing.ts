@@ -2,16 +2,22 @@
 import { randomBytes } from '@noble/hashes/utils.js';
 import { address } from '../encoding/address.js';
 import { encodeHex } from '../encoding/bytes.js';
-import { encodeVersioned, optional, struct, type ValueOf } from '../encoding/codec.js';
+import { encode, encodeVersioned, optional, struct, type ValueOf } from '../encoding/codec.js';
 import { hash, type Hex, publicKey, signature, u64 } from '../encoding/primitives.js';
 import { type Submission, type Totals, Transfer } from './channel-types.js';
 import type { SigningKey } from './ed25519.js';
+import type { GrantChain } from './grant-types.js';
 import { hashState } from './hashes.js';
 import { DepositOrder } from './ledger-types.js';
 import { encodeMessage, hashMessage, Tag } from './messages.js';
 
 export const ReadRequest = struct({ networkId: hash, channel: address, expiresAt: u64 });
-const DelegationTerms = struct({ networkId: hash, channel: address, delegate: publicKey, expiresAt: u64 });
+export const DelegationTerms = struct({
+  networkId: hash,
+  channel: address,
+  delegate: publicKey,
+  expiresAt: u64,
+});
 
 /** An owner's permission for another key to read, but not spend from, a channel. */
 export const Delegation = struct({ terms: DelegationTerms, signature });
@@ -45,9 +51,10 @@ export function buildTransfer(
 export async function signTransfer(
   key: SigningKey,
   { terms, opening }: UnsignedSubmission,
+  grants?: GrantChain,
 ): Promise<Submission> {
   return {
-    transfer: { terms, signature: await key.sign(encodeMessage(Tag.TRANSFER, Transfer, terms)) },
+    transfer: { terms, signature: await key.sign(encode(Transfer, terms)), ...(grants && { grants }) },
     opening,
   };
 }

@@ -1,5 +1,6 @@
 import { BoundedCache } from '../bounded-cache.js';
 import { LEDGER_ZONE, parseAddress } from '../encoding/address.js';
+import { encode } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
 import {
@@ -16,6 +17,7 @@ import {
   type Countersignature,
   type CreditRecord,
   type DebitEvidence,
+  type GrantEvidence,
   type Inclusion,
   type Receipt,
   type Refusal,
@@ -26,6 +28,8 @@ import {
 } from './channel-types.js';
 import { verifySignature } from './ed25519.js';
 import { verifyAttestations } from './exit-attestations.js';
+import { findTransferSigner, listGrantSignatures } from './grant-rules.js';
+import type { GrantChain } from './grant-types.js';
 import {
   computeMerkleRoot,
   computeTitlesRoot,
@@ -35,6 +39,7 @@ import {
   hashCreditLeaf,
   hashCreditState,
   hashDebitLeaf,
+  hashGrantLeaf,
   hashRefusalLeaf,
   hashState,
 } from './hashes.js';
@@ -52,6 +57,8 @@ export class Verifier {
   readonly #genesisZoneCount: number;
   /** A block holds many entries, so each header's signature is checked once. */
   readonly #headerChecks = new BoundedCache<string, Promise<boolean>>(1024);
+  /** Likewise for the grant that all of a device's payments carry. Its terms determine its signer. */
+  readonly #grantChecks = new BoundedCache<string, Promise<boolean>>(1024);
 
   /**
    * Without `fetchLedgerHead` the verifier is offline: it knows the genesis keys and those of the
@@ -83,21 +90,27 @@ export class Verifier {
   }
 
   /** Proves that the sender and its zone signed the transfer. Returns its id. */
-  async verifyDebit({
-    transfer: { terms, signature },
-    linkSequence,
-    inclusion,
-  }: DebitEvidence): Promise<Hex> {
+  async verifyDebit({ transfer, linkSequence, inclusion }: DebitEvidence): Promise<Hex> {
+    const { terms, signature, grants } = transfer;
     requireEqual("the transfer's network_id", terms.networkId, this.networkId);
-    const message = encodeMessage(Tag.TRANSFER, Transfer, terms);
+    const message = encode(Transfer, terms);
     const id = hashBytes(message);
     const sender = parseAddress(terms.sender);
     const [isSigned] = await Promise.all([
-      verifySignature(sender.publicKey, message, signature),
+      verifySignature(findTransferSigner(transfer), message, signature),
       this.#verifyInclusion(sender.zone, hashDebitLeaf(id, linkSequence), inclusion),
+      grants && this.#verifyGrantSignatures(grants),
     ]);
     requireEvidence(isSigned, `the sender's signature of transfer ${id} is invalid`);
     return id;
+  }
+
+  /** Proves that the channel's owner authorized a grant, and that its zone logged it. */
+  async verifyGrant({ grants, inclusion }: GrantEvidence): Promise<void> {
+    const { networkId, channel } = grants.grant.terms;
+    requireEqual("the grant's network_id", networkId, this.networkId);
+    await this.#verifyGrantSignatures(grants);
+    await this.#verifyInclusion(parseAddress(channel).zone, hashGrantLeaf(grants), inclusion);
   }
 
   /** Proves that the sender's zone will never sign `transfer`. */
@@ -214,6 +227,16 @@ export class Verifier {
       }),
     );
     return result;
+  }
+
+  async #verifyGrantSignatures(grants: GrantChain): Promise<void> {
+    for (const { key, message, signature } of listGrantSignatures(grants)) {
+      const id = hashBytes(message);
+      const isSigned = await this.#grantChecks.getOrCompute(id + signature, () =>
+        verifySignature(key, message, signature),
+      );
+      requireEvidence(isSigned, `the signature of grant ${id} is invalid`);
+    }
   }
 
   async #verifyCountersignature(id: Hex, channel: string, credit: Countersignature): Promise<void> {

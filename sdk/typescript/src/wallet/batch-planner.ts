@@ -4,6 +4,8 @@ import { mapConcurrently } from '../concurrency.js';
 import { describeValue, InputError, ReferenceConflictError } from '../errors.js';
 import { formatAmount } from '../merchant/amounts.js';
 import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
+import { computeGrantId } from '../protocol/grant-rules.js';
+import type { GrantTerms } from '../protocol/grant-types.js';
 import { hashInitialState } from '../protocol/hashes.js';
 import type { Currency } from '../protocol/ledger-types.js';
 import { buildTransfer, type UnsignedSubmission } from '../protocol/signing.js';
@@ -48,6 +50,8 @@ export class BatchPlanner {
     private readonly state: WalletState,
     private readonly lookup: PaymentLookup,
     private readonly currency: Currency,
+    /** Present in a device's wallet. */
+    private readonly grant?: GrantTerms,
   ) {}
 
   invalidateHead(): void {
@@ -147,6 +151,7 @@ export class BatchPlanner {
       evidence.state?.state.debit.transfer.terms.nextStateHash ?? hashInitialState(networkId, sender);
     let totals = mergeTotals(evidence);
     const plan: Omit<BatchPlan, 'duplicates'> = { abandoned: [], transfers: [], deferred: [] };
+    const extension = this.grant && { grantId: computeGrantId(this.grant) };
     const batchKeys = new Set<string>();
 
     for (const [index, call] of calls.entries()) {
@@ -173,6 +178,8 @@ export class BatchPlanner {
         plan.abandoned.push({ call, reason: 'invoice_expired' });
       } else if (invoiceExpiry !== undefined && invoiceExpiry < minExpiry) {
         plan.abandoned.push({ call, reason: 'expired' });
+      } else if (this.grant && amount > this.grant.limits.paymentLimit) {
+        plan.abandoned.push({ call, reason: 'grant_limit' });
       } else if (!isFunded) {
         plan.abandoned.push({ call, reason: 'insufficient_funds' });
       } else {
@@ -182,7 +189,17 @@ export class BatchPlanner {
         totals = { ...totals, debitTotal: totals.debitTotal + amount };
         sequence++;
         const unsigned = buildTransfer(
-          { networkId, sender, recipient, amount, sequence, priorStateHash, expiresAt, reference },
+          {
+            networkId,
+            sender,
+            recipient,
+            amount,
+            sequence,
+            priorStateHash,
+            expiresAt,
+            reference,
+            ...extension,
+          },
           totals,
         );
         priorStateHash = unsigned.terms.nextStateHash;

@@ -1,6 +1,8 @@
 import { ApiError, isTransient } from '../client/http.js';
-import { formatAddress, LEDGER_ZONE } from '../encoding/address.js';
+import { formatAddress, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import type { SigningKey } from '../protocol/ed25519.js';
+import { computeGrantId } from '../protocol/grant-rules.js';
+import type { GrantChain } from '../protocol/grant-types.js';
 import { hashInitialState } from '../protocol/hashes.js';
 import { buildTransfer, signTransfer } from '../protocol/signing.js';
 import { type BatchContext, submitBatch } from './submit-batch.js';
@@ -15,7 +17,7 @@ const CANCELLATION_TOTALS = { debitTotal: 0n, creditTotal: 0n, depositTotal: 0n 
  */
 export async function cancelEarlierTransfers(
   state: WalletState,
-  key: SigningKey,
+  { key, grants }: { key: SigningKey; grants?: GrantChain },
   context: BatchContext,
 ): Promise<boolean> {
   const { networkId, address: sender, attempts } = state;
@@ -23,17 +25,18 @@ export async function cancelEarlierTransfers(
     {
       networkId,
       sender,
-      recipient: formatAddress(LEDGER_ZONE, key.publicKey),
+      recipient: formatAddress(LEDGER_ZONE, parseAddress(sender).publicKey),
       amount: 1n,
       sequence: state.sequence + 1n,
       priorStateHash:
         state.evidence.state?.state.debit.transfer.terms.nextStateHash ?? hashInitialState(networkId, sender),
       expiresAt: attempts.getMaxExpiry(),
       reference: '',
+      ...(grants && { grantId: computeGrantId(grants.grant.terms) }),
     },
     CANCELLATION_TOTALS,
   );
-  const submission = await signTransfer(key, unsigned);
+  const submission = await signTransfer(key, unsigned, grants);
   for (let retryIndex = 0; ; retryIndex++) {
     try {
       for await (const [decision] of submitBatch([submission], context)) {

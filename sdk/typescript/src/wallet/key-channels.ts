@@ -4,9 +4,10 @@ import type { Debit } from '../client/entries.js';
 import { Ledger } from '../client/ledger.js';
 import type { Network } from '../client/network.js';
 import { mapConcurrently } from '../concurrency.js';
-import { formatAddress } from '../encoding/address.js';
+import { formatAddress, parseAddress } from '../encoding/address.js';
 import { TimeoutError, ZoneSealedError } from '../errors.js';
 import type { SigningKey } from '../protocol/ed25519.js';
+import type { Delegation } from '../protocol/signing.js';
 import { searchDebit } from './debit-search.js';
 import { FirstPaymentFlag } from './first-payment-flag.js';
 import type { PaymentKey } from './references.js';
@@ -40,10 +41,12 @@ export class KeyChannels {
   constructor(
     private readonly network: Network,
     private readonly key: SigningKey,
+    /** Present if `key` is a device's, which reads only this channel. */
+    readonly delegation?: Delegation,
   ) {}
 
   get homeZone(): number | undefined {
-    return this.key.homeZone;
+    return this.delegation ? parseAddress(this.delegation.terms.channel).zone : this.key.homeZone;
   }
 
   /** Its reads reflect every final payment, or fail. */
@@ -265,6 +268,7 @@ export class KeyChannels {
   }
 
   #getAccess(zone: number) {
-    return { address: formatAddress(zone, this.key.publicKey), key: this.key };
+    const { key, delegation } = this;
+    return { address: delegation?.terms.channel ?? formatAddress(zone, key.publicKey), key, delegation };
   }
 }

@@ -111,6 +111,8 @@ export class OtherChannels {
   }
 
   #needsSearch(): boolean {
+    // The owner has searched before the grant, and a device can read no other channel.
+    if (this.keyChannels.delegation) return false;
     if (this.#isHomeChannel()) return this.#isOwnChannelClosed();
     const { earlierZones, isSearchFinal } = this.state;
     return !earlierZones || !(isSearchFinal || this.#hasStartedPaying()) || this.#isOwnChannelClosed();

@@ -8,6 +8,7 @@ import type { Hex } from '../encoding/primitives.js';
 import { NereidError, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { StateRecord } from '../protocol/channel-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
+import type { GrantChain } from '../protocol/grant-types.js';
 import { signTransfer } from '../protocol/signing.js';
 import { Attempt, LOST_TRANSFER_MESSAGE } from './attempts.js';
 import { BatchPlanner } from './batch-planner.js';
@@ -40,6 +41,8 @@ export interface QueueParts {
   readonly network: Network;
   readonly channel: Channel;
   readonly key: SigningKey;
+  /** Present if `key` is a device's. */
+  readonly grants?: GrantChain;
   readonly state: WalletState;
   readonly lookup: PaymentLookup;
   readonly keyChannels: KeyChannels;
@@ -72,7 +75,7 @@ export class PaymentQueue {
       keyChannels.createObservedChannel(zone, state).debits,
       () => this.#activity.signal,
     );
-    this.#planner = new BatchPlanner(state, lookup, network.genesis.currency);
+    this.#planner = new BatchPlanner(state, lookup, network.genesis.currency, parts.grants?.grant.terms);
     this.#repeatFinder = new RepeatFinder({
       debits: channel.debits,
       listWaitingCalls: () =>
@@ -156,7 +159,7 @@ export class PaymentQueue {
     remainingCalls: Set<PaymentCall>,
     signal: AbortSignal,
   ): Promise<void> {
-    const { state, key, lookup } = this.parts;
+    const { state, key, grants, lookup } = this.parts;
     // A first transfer is replaced only after a search, which a silent zone can block until it has expired.
     const awaitsSearch = state.sequence === 0n && lookup.otherChannels.needsOtherZones();
     const blockedCalls = calls.filter(({ cancellation, key: paymentKey }) =>
@@ -165,7 +168,7 @@ export class PaymentQueue {
         : awaitsSearch && state.attempts.listSent(paymentKey).length > 0,
     );
     if (blockedCalls.length > 0) {
-      const isAnswered = await cancelEarlierTransfers(state, key, this.#createContext(signal));
+      const isAnswered = await cancelEarlierTransfers(state, this.parts, this.#createContext(signal));
       for (const call of blockedCalls) call.cancellation = isAnswered ? 'answered' : undefined;
       this.#planner.invalidateHead();
     }
@@ -181,7 +184,7 @@ export class PaymentQueue {
     const batch = await Promise.all(
       transfers.map(async ({ call, unsigned }) => ({
         call,
-        attempt: new Attempt(await signTransfer(key, unsigned), 'unsent'),
+        attempt: new Attempt(await signTransfer(key, unsigned, grants), 'unsent'),
       })),
     );
     for (const { call, attempt } of batch) {

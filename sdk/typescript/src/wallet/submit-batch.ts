@@ -108,6 +108,9 @@ async function verifyOutcome(
     case 'error': {
       const error = new ApiError(outcome.error);
       if (!outcome.error.outcomeKnown) throw error;
+      // A device is told of no winner. An ended grant shows nothing about the reference either.
+      if (outcome.error.code === 'sequence_taken' || outcome.error.code === 'grant_ended')
+        return { type: 'conflict' };
       return { type: 'rejected', error };
     }
     case 'refused':

@@ -4,18 +4,32 @@ import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
 import type { Network } from '../client/network.js';
 import { type Address, address, formatAddress, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
-import { createStringCodec, type Hex, positiveU64 } from '../encoding/primitives.js';
+import {
+  createStringCodec,
+  type Hex,
+  positiveU64,
+  publicKey as publicKeyCodec,
+} from '../encoding/primitives.js';
 import { describeValue, InputError, NereidError, ZoneSealedError } from '../errors.js';
 import { getInvoiceState, type InvoiceState } from '../merchant/invoice-state.js';
 import { type Invoice, parseInvoice, signInvoice } from '../merchant/invoice.js';
 import { type Receipt, referenceText } from '../protocol/channel-types.js';
 import type { ExitView } from '../protocol/claims.js';
 import { canSign, type SigningKey, unusedKeys } from '../protocol/ed25519.js';
+import type { ActiveGrant } from '../protocol/grant-types.js';
 import { computeTransferId } from '../protocol/hashes.js';
 import { type Delegation, generateRandomHex, signDelegation } from '../protocol/signing.js';
 import { resolveAttemptsForExit } from './attempt-resolution.js';
 import { fetchMissingCredits } from './credit-fetcher.js';
 import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
+import {
+  addDevice,
+  type DeviceAuthorization,
+  type DeviceParams,
+  type DeviceParts,
+  revokeDevice,
+  verifyAuthorization,
+} from './devices.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
 import { ChannelExit } from './exit.js';
 import { KeyChannels } from './key-channels.js';
@@ -47,6 +61,8 @@ export interface WalletOptions {
   /** Default: the key's home zone. */
   readonly zone?: number;
   readonly store: WalletStore;
+  /** Opens the owner's channel with a device's `key`. Such a wallet pays, refunds, withdraws, reads and exports evidence. */
+  readonly device?: DeviceAuthorization;
 }
 
 export interface WithdrawalParams {
@@ -84,6 +100,7 @@ export class Wallet extends Channel {
   /** The ledger account of the wallet's key, to which `withdraw` and `exit` pay. */
   readonly ledgerAccount: Address;
   readonly #key: SigningKey;
+  readonly #isDevice: boolean;
   readonly #state: WalletState;
   readonly #keyChannels: KeyChannels;
   readonly #lookup: PaymentLookup;
@@ -91,15 +108,17 @@ export class Wallet extends Channel {
   readonly #exit: ChannelExit;
   readonly #closeController: AbortController;
 
-  private constructor(network: Network, key: SigningKey, state: WalletState) {
+  private constructor(network: Network, key: SigningKey, state: WalletState, device?: DeviceAuthorization) {
+    const delegation = device?.delegation;
     const closeController = new AbortController();
-    super(network, { address: state.address, key, closeSignal: closeController.signal }, state);
+    super(network, { address: state.address, key, delegation, closeSignal: closeController.signal }, state);
     this.#closeController = closeController;
     this.zone = parseAddress(state.address).zone;
-    this.ledgerAccount = formatAddress(LEDGER_ZONE, key.publicKey);
+    this.ledgerAccount = formatAddress(LEDGER_ZONE, parseAddress(state.address).publicKey);
+    this.#isDevice = device !== undefined;
     this.#key = key;
     this.#state = state;
-    this.#keyChannels = new KeyChannels(network, key);
+    this.#keyChannels = new KeyChannels(network, key, delegation);
     this.#lookup = new PaymentLookup(
       this,
       state,
@@ -107,22 +126,31 @@ export class Wallet extends Channel {
       new OtherChannels(network, state, this.#keyChannels),
     );
     const parts = { network, channel: this, key, state, keyChannels: this.#keyChannels };
-    this.#queue = new PaymentQueue({ ...parts, lookup: this.#lookup });
+    this.#queue = new PaymentQueue({
+      ...parts,
+      lookup: this.#lookup,
+      grants: device && { grant: device.grant },
+    });
     this.#exit = new ChannelExit(parts);
   }
 
   /** Applications call `Nereid.openWallet`. */
   static async open(
     network: Network,
-    { key, zone = key.homeZone, store }: WalletOptions,
+    { key, zone = key.homeZone, store, device }: WalletOptions,
     earlierZones?: readonly number[],
   ): Promise<Wallet> {
     try {
+      if (device) {
+        await verifyAuthorization(device, network.verifier.networkId, key.publicKey);
+        zone = parseAddress(device.grant.terms.channel).zone;
+        earlierZones = [];
+      }
       if (zone === undefined) throw new InputError('it is missing, and the key has no home zone', 'zone');
       const state = new WalletState(
         store,
         network.verifier.networkId,
-        formatAddress(zone, key.publicKey),
+        device?.grant.terms.channel ?? formatAddress(zone, key.publicKey),
         network,
       );
       await state.load();
@@ -133,10 +161,10 @@ export class Wallet extends Channel {
       // A new key has no other channel, and one with a home zone has none that predates the first-payment flag.
       if (unusedKeys.delete(key) || key.homeZone !== undefined) earlierZones ??= [];
       // The home channel pays without a flag, and may be funded at any time, so no search rules it out.
-      if (key.homeZone !== undefined && key.homeZone !== zone && state.sequence === 0n)
+      if (!device && key.homeZone !== undefined && key.homeZone !== zone && state.sequence === 0n)
         earlierZones = [...(earlierZones ?? []), key.homeZone];
       await (earlierZones ? state.addEarlierZones(earlierZones) : state.save());
-      return new Wallet(network, key, state);
+      return new Wallet(network, key, state, device);
     } catch (error) {
       await store.close?.();
       throw error;
@@ -270,6 +298,7 @@ export class Wallet extends Channel {
   deposit({ from = this.#key, ...params }: DepositParams, options: CallOptions = {}): Promise<DepositResult> {
     const parts = { network: this.network, channel: this, keyChannels: this.#keyChannels };
     return this.runCall(options, async (signal) => {
+      this.#requireOwnerKey('a deposit');
       checkField('amount', positiveU64, params.amount);
       checkReference(params.reference);
       if (!this.#state.earlierZones) {
@@ -288,7 +317,10 @@ export class Wallet extends Channel {
 
   /** Closes the channel on the ledger, with the newest evidence from any source. It can never pay again. */
   exit(options: CallOptions = {}): Promise<ExitView> {
-    return this.runCall(options, (signal) => this.#exit.fileExit({ ...options, signal }));
+    return this.runCall(options, async (signal) => {
+      this.#requireOwnerKey('an exit');
+      return this.#exit.fileExit({ ...options, signal });
+    });
   }
 
   /** Returns the ledger's view of the channel's exit, if it has one. */
@@ -318,7 +350,7 @@ export class Wallet extends Channel {
     description = '',
     expiresInMillis = HOUR_MILLIS,
   }: InvoiceParams): Promise<Invoice> {
-    const invoice = await signInvoice(this.#key, {
+    const invoice = await signInvoice(this.#requireOwnerKey('an invoice'), {
       networkId: this.#state.networkId,
       merchant: this.address,
       amount,
@@ -344,7 +376,7 @@ export class Wallet extends Channel {
     delegate: Hex;
     expiresInMillis: number;
   }): Promise<Delegation> {
-    return signDelegation(this.#key, {
+    return signDelegation(this.#requireOwnerKey('a delegation'), {
       networkId: this.#state.networkId,
       channel: this.address,
       delegate,
@@ -352,7 +384,7 @@ export class Wallet extends Channel {
     });
   }
 
-  /** Ends the reads and streams of the public key `delegate` for good. It is safe to repeat. */
+  /** Ends the reads and streams of the public key `delegate` for good. A device needs `revokeDevice`. */
   async revokeDelegate(delegate: Hex, options: CallOptions = {}): Promise<void> {
     if (delegate.toLowerCase() === this.#key.publicKey) {
       throw new InputError(
@@ -360,8 +392,22 @@ export class Wallet extends Channel {
         'delegate',
       );
     }
-    const order = { key: this.#key, channel: this.address, delegate };
+    const order = { key: this.#requireOwnerKey('a revocation'), channel: this.address, delegate };
     await this.runCall(options, (signal) => submitRevocation(this.network, order, signal));
+  }
+
+  /** Lets another key pay within limits and read, and returns what it needs for that. A repeat returns the first grant. */
+  addDevice(params: DeviceParams, options: CallOptions = {}): Promise<DeviceAuthorization> {
+    return this.runCall(options, async (signal) =>
+      addDevice(this.#getDeviceParts(), { ...params, device: this.#checkDeviceKey(params.device) }, signal),
+    );
+  }
+
+  /** Ends the payments and reads of the public key `device` for good, and returns the grants that it had. */
+  revokeDevice(device: Hex, options: CallOptions = {}): Promise<ActiveGrant[]> {
+    return this.runCall(options, async (signal) =>
+      revokeDevice(this.#getDeviceParts(), this.#checkDeviceKey(device), signal),
+    );
   }
 
   /** Ends every call and stream as an abort would, saves the state and closes the store. */
@@ -370,6 +416,30 @@ export class Wallet extends Channel {
     this.#closeController.abort();
     await queueEnd;
     await this.#state.close();
+  }
+
+  #requireOwnerKey(operation: string): SigningKey {
+    if (this.#isDevice)
+      throw new NereidError(
+        `${operation} needs the owner's key, but this wallet is a device of ${this.address}`,
+      );
+    return this.#key;
+  }
+
+  #getDeviceParts(): DeviceParts {
+    const key = this.#requireOwnerKey('a change of the devices');
+    return { network: this.network, channel: this, key, lookup: this.#lookup };
+  }
+
+  #checkDeviceKey(device: Hex): Hex {
+    const key = checkField(
+      'device',
+      publicKeyCodec,
+      typeof device === 'string' ? device.toLowerCase() : device,
+    );
+    if (key === this.#key.publicKey || !canSign(key))
+      throw new InputError(`expected a valid key other than the owner's, got ${key}`, 'device');
+    return key;
   }
 
   #enqueuePayment(request: PaymentRequest, options: CallOptions): Promise<PaymentResult> {

@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
       SetSitesCommand.class,
       RestartCommand.class,
       UpgradeCommand.class,
+      EnableGrantsCommand.class,
       GrantSupportCommand.class,
       RevokeSupportCommand.class,
       DeclareLostCommand.class

@@ -29,6 +29,7 @@ public record OutputFile(Path path) {
     BENCH_REPORT("\\{.*\"offered\".*"),
     CHAOS_REPORT("\\{.*\"scenario\".*"),
     DELEGATION("\\{\\s*\"terms\".*\"delegate\".*"),
+    DEVICE_AUTHORIZATION("\\{\\s*\"version\"[^,]*,\\s*\"grant\".*"),
     PAYOUT_RECORD("line,recipient,amount,reference,status,.*"),
     PROOF("\\{\\s*\"version\"[^,]*,\\s*\"epoch\".*"),
     QR_CODE("\\x89PNG.*"),

@@ -56,6 +56,7 @@ public final class MerchantServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable ServerTls tls) {
     Signer signer = config.signer();
+    signer.requireOwnerKey("a merchant server");
     Schema.migrate(database, signer.networkId(), signer.address());
     // A standby must learn now, not at a takeover, that its wallet is in use or damaged.
     Wallet.open(config.wallet(), signer).close();

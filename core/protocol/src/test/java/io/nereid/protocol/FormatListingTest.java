@@ -1,5 +1,6 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.api.GrantList;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.BatchFormat;
@@ -76,6 +77,7 @@ class FormatListingTest {
             Transfer.class,
             Split.class,
             GrantEvidence.class,
+            GrantList.class,
             Entry.class,
             Submission.class,
             BatchFormat.IndexedOutcome.class,

@@ -1,5 +1,8 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.api.GrantList;
+import io.nereid.protocol.grant.GrantRevocation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -106,6 +109,9 @@ class JsonSchemaTest {
             TitleList.class,
             TitleProof.class,
             Revocation.class,
+            GrantEvidence.class,
+            GrantRevocation.class,
+            GrantList.class,
             ReplicaStatus.class,
             WatchtowerStatus.class,
             Claim.class,

@@ -1,5 +1,7 @@
 package io.nereid.client;
 
+import io.nereid.protocol.grant.DeviceAuthorization;
+import org.jspecify.annotations.Nullable;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyFile;
 import io.nereid.protocol.api.Delegation;
@@ -12,15 +14,36 @@ import io.nereid.protocol.core.SigningKey;
 import java.time.Instant;
 import java.util.function.Supplier;
 
-/** A channel's unlocked key, and the messages that it can sign without a store or a server. */
-public record Signer(Hash networkId, Address address, SigningKey key) {
+/**
+ * A wallet's unlocked key, and the messages that it can sign without a store or a server.
+ *
+ * @param device present if {@code key} is a device's, and not that of {@code address}
+ */
+public record Signer(Hash networkId, Address address, SigningKey key, @Nullable DeviceAuthorization device) {
+  public Signer(Hash networkId, Address address, SigningKey key) {
+    this(networkId, address, key, null);
+  }
+
   /** Unlocks {@code keyFile}. {@code passphrase} is called only if it is encrypted. */
   public static Signer unlock(KeyFile keyFile, Supplier<char[]> passphrase) {
     return new Signer(keyFile.networkId(), keyFile.address(), keyFile.unlock(passphrase));
   }
 
   public ReadCredentials toCredentials() {
-    return new ReadCredentials(address, key, null);
+    return new ReadCredentials(address, key, device == null ? null : device.delegation());
+  }
+
+  /** Returns this key as a device of another channel, if {@code authorization} is not null. */
+  public Signer withDevice(@Nullable DeviceAuthorization authorization) {
+    return authorization == null ? this : new Signer(networkId, authorization.grant().terms().channel(), key, authorization);
+  }
+
+  /** Returns the key, unless it is a device's. {@code operation} names its use in the error. */
+  public SigningKey requireOwnerKey(String operation) {
+    if (device != null) {
+      throw new OwnerKeyRequiredException(operation, address);
+    }
+    return key;
   }
 
   public Invoice signInvoice(long amount, String reference, String description, Instant expiresAt) {
@@ -32,13 +55,13 @@ public record Signer(Hash networkId, Address address, SigningKey key) {
             References.requireValid(reference),
             expiresAt.toEpochMilli(),
             description),
-        key);
+        requireOwnerKey("an invoice"));
   }
 
   /** Lets {@code delegate} read the channel until {@code expiresAt}. */
   public Delegation signDelegation(PublicKey delegate, Instant expiresAt) {
     return Delegation.sign(
-        new Delegation.Terms(networkId, address, delegate, expiresAt.toEpochMilli()), key);
+        new Delegation.Terms(networkId, address, delegate, expiresAt.toEpochMilli()), requireOwnerKey("a delegation"));
   }
 
   /** Returns the order that ends the reads of {@code delegate}, once the zone has it. */
@@ -48,6 +71,6 @@ public record Signer(Hash networkId, Address address, SigningKey key) {
           "the delegate is this wallet's own key, %s, which cannot be revoked. If a copy of it is lost or stolen, create a new wallet and pay the whole balance to it"
               .formatted(delegate));
     }
-    return Revocation.sign(new Revocation.Terms(networkId, address, delegate), key);
+    return Revocation.sign(new Revocation.Terms(networkId, address, delegate), requireOwnerKey("a revocation"));
   }
 }

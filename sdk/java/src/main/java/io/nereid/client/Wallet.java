@@ -1,5 +1,9 @@
 package io.nereid.client;
 
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.client.wallet.DeviceOptions;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.client.store.ReceivedCredits;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Balance;
@@ -65,8 +69,9 @@ public final class Wallet implements AutoCloseable {
     this.core =
         connection.call(
             () ->
-                new AsyncWallet(
-                    connection.getNetwork(), lock.disk(), signer.address().zone(), signer.key()));
+                signer.device() == null ? new AsyncWallet(
+                    connection.getNetwork(), lock.disk(), signer.address().zone(), signer.key())
+                    : new AsyncWallet(connection.getNetwork(), lock.disk(), signer.device(), signer.key()));
     connection.await(() -> core.recordStoreInstance(instanceId, firstId));
   }
 
@@ -84,7 +89,7 @@ public final class Wallet implements AutoCloseable {
    */
   public static Wallet open(Path directory, Supplier<char[]> passphrase) {
     WalletDirectory files = new WalletDirectory(directory);
-    return open(files, Signer.unlock(files.readKeyFile(), passphrase));
+    return open(files, Signer.unlock(files.readKeyFile(), passphrase).withDevice(files.findDeviceAuthorization()));
   }
 
   /** Like {@link #open(Path, Supplier)}, with a key that is unlocked already. */
@@ -231,10 +236,25 @@ public final class Wallet implements AutoCloseable {
     return signer.signDelegation(delegate, expiresAt);
   }
 
-  /** Ends the reads and streams of {@code delegate} for good, under any delegation. */
+  /** Ends the reads and streams of {@code delegate} for good. A device needs {@link #revokeDevice}. */
   public void revokeDelegate(PublicKey delegate) {
     connection.await(
         () -> connection.getNetwork().revokeReadAccess(signer.signRevocation(delegate), timeout));
+  }
+
+  /** The blocking form of {@link AsyncWallet#addDevice}. */
+  public DeviceAuthorization addDevice(PublicKey device, DeviceOptions options) {
+    return connection.await(() -> core.addDevice(device, options, timeout));
+  }
+
+  /** Ends the payments and reads of {@code device} for good, and returns the grants that it had. */
+  public List<ActiveGrant> revokeDevice(PublicKey device) {
+    return connection.await(() -> core.revokeDevice(device, timeout));
+  }
+
+  /** Returns the channel's devices and policy, with what each has spent. */
+  public GrantList listGrants() {
+    return connection.await(() -> core.getReader().listGrants(timeout));
   }
 
   /** Returns normally if the three signatures of {@code receipt} are valid. */

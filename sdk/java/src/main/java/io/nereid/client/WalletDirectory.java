@@ -1,5 +1,7 @@
 package io.nereid.client;
 
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.ReceivedCredits;
@@ -96,6 +98,35 @@ public record WalletDirectory(Path path) {
 
   public KeyFile readKeyFile() {
     return KeyFile.read(path.resolve(KeyFile.FILE_NAME));
+  }
+
+  /** Returns the wallet's channel, which for a device is its owner's. */
+  public Address readAddress() {
+    DeviceAuthorization device = findDeviceAuthorization();
+    return device == null ? readKeyFile().address() : device.grant().terms().channel();
+  }
+
+  public @Nullable DeviceAuthorization findDeviceAuthorization() {
+    Path file = path.resolve(DeviceAuthorization.FILE_NAME);
+    return Files.exists(file) ? JsonFiles.read(file, DeviceAuthorization.class) : null;
+  }
+
+  /**
+   * Makes this wallet, which must be new, a device of the channel that has authorized its key. It
+   * also replaces an earlier authorization of that channel.
+   */
+  @SuppressWarnings("try") // The lock only has to be held.
+  public void installDevice(DeviceAuthorization authorization) {
+    KeyFile keyFile = readKeyFile();
+    authorization.verify(keyFile.networkId(), keyFile.address().key());
+    Address channel = authorization.grant().terms().channel();
+    try (Lock unused = lockStore()) {
+      if (!readAddress().equals(channel) && (findDeviceAuthorization() != null || Files.exists(path.resolve(Wallet.STORE_NAME).resolve(KeyValueLog.DIRECTORY_NAME)))) {
+        throw new IllegalArgumentException(
+            path + " is in use as a wallet of " + readAddress() + "; create a new wallet for the device");
+      }
+      JsonFiles.writeSecret(path.resolve(DeviceAuthorization.FILE_NAME), authorization);
+    }
   }
 
   public ClientConfig readConfig() {

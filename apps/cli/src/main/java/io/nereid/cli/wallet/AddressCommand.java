@@ -31,7 +31,7 @@ final class AddressCommand implements Callable<Integer> {
 
   static void printAddress(Output output, WalletDirectory directory, boolean ledgerAccount) {
     KeyFile keyFile = directory.readKeyFile();
-    Address address = keyFile.address();
+    Address address = directory.readAddress();
     Address account = Address.ofLedgerAccount(address.key());
     output.printResult(
         new Result(address, address.zone(), account, keyFile.encryptedSeed() != null),

@@ -80,7 +80,7 @@ final class BalanceCommand implements Callable<Integer> {
   }
 
   private void printAccount(Amounts amounts) {
-    PublicKey key = options.getDirectory().readKeyFile().address().key();
+    PublicKey key = options.getDirectory().readAddress().key();
     try (Connection connection = options.connect()) {
       long balance =
           connection

@@ -26,6 +26,7 @@ final class ExitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    options.unlock().requireOwnerKey("an exit");
     try (Wallet wallet = options.open()) {
       if (!confirmed) {
         Terminal.confirm("After an exit, " + wallet.getAddress() + " can never pay again. Exit?");

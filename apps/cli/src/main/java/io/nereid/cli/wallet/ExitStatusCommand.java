@@ -32,7 +32,7 @@ final class ExitStatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Address channel = options.getDirectory().readKeyFile().address();
+    Address channel = options.getDirectory().readAddress();
     try (Connection connection = options.connect()) {
       ExitView exit = readExit(connection, channel);
       Duration limit = wait;

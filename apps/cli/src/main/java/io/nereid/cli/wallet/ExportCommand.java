@@ -1,5 +1,6 @@
 package io.nereid.cli.wallet;
 
+import io.nereid.client.OwnerKeyRequiredException;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Wallet;
@@ -61,6 +62,9 @@ final class ExportCommand implements Callable<Integer> {
       throw new CommandException("give --key FILE, --phrase FILE or --evidence FILE");
     }
     KeyFile key = options.getDirectory().readKeyFile();
+    if (keyFile != null || phraseFile != null) {
+      requireOwner();
+    }
     List<String> lines = new ArrayList<>();
     if (keyFile != null) {
       if (Files.exists(keyFile) && !KeyFile.read(keyFile).address().equals(key.address())) {
@@ -91,12 +95,19 @@ final class ExportCommand implements Callable<Integer> {
     }
     output.printResult(
         new Result(
-            key.address(),
+            options.getDirectory().readAddress(),
             Objects.toString(keyFile, null),
             Objects.toString(evidenceFile, null),
             source),
         String.join("\n", lines));
     return 0;
+  }
+
+  /** A backup of a device's key would restore an empty wallet, and pass for the owner's. */
+  private void requireOwner() {
+    if (options.getDirectory().findDeviceAuthorization() != null) {
+      throw new OwnerKeyRequiredException("a backup of the key", options.getDirectory().readAddress());
+    }
   }
 
   private static EvidenceSource writeEvidence(Wallet wallet, Path file) {

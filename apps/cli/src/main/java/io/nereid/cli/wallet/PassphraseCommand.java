@@ -33,7 +33,7 @@ final class PassphraseCommand implements Callable<Integer> {
             : WalletOptions.findGivenPassphrase(newPassphraseFile).orElseThrow();
     KeyFile.create(
             signer.networkId(),
-            signer.address().zone(),
+            options.getDirectory().readKeyFile().address().zone(),
             signer.key(),
             WalletOptions.requireReadable(passphrase),
             new SecureRandom())

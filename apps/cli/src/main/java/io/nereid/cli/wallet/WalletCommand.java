@@ -35,6 +35,7 @@ public final class WalletCommand {
     factories.put("statement", () -> new StatementCommand());
     factories.put("summary", () -> new SummaryCommand());
     factories.put("payouts", () -> new PayoutsCommand());
+    factories.put("device", () -> new DeviceCommand());
     factories.put("delegate", () -> new DelegateCommand());
     factories.put("revoke", () -> new RevokeCommand());
     factories.put("passphrase", () -> new PassphraseCommand());

@@ -1,5 +1,6 @@
 package io.nereid.cluster.deploy;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.node.ClusterException;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.ServerDirectory;
@@ -76,7 +77,7 @@ public record Deployment(Path path) {
     checkFallbackWindow(genesis, spec.fallbackWindow());
     CertificateAuthority authority = CertificateAuthority.generate(Instant.now());
     ClientConfig network =
-        new ClientConfig(genesis, topology, Pem.encode(authority.getCertificate()));
+        new ClientConfig(genesis, topology, Pem.encode(authority.getCertificate())).withPermissions(Permissions.INITIAL);
 
     Files.createDirectories(path);
     SecretFiles.createDirectories(path.resolve("operator"));
@@ -260,6 +261,11 @@ public record Deployment(Path path) {
   public void removeNode(NodeId node, Topology next) {
     getIssuer().revokeCertificates(node);
     publishChange(readNetwork().withTopology(next));
+  }
+
+  /** Signs {@code permissions} into the next revision of the topology. */
+  public void changePermissions(Permissions permissions) {
+    publishChange(readNetwork().withPermissions(permissions));
   }
 
   /** Returns true if an earlier topology had {@code node}, and the current one does not. */

@@ -1,5 +1,6 @@
 package io.nereid.runtime.config;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.SignedTopology;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Genesis;
@@ -19,16 +20,17 @@ import tools.jackson.databind.node.ObjectNode;
  * @param caCertificate the PEM certificate of the authority behind the nodes' HTTPS certificates
  * @param signedTopology what nodes tell clients and peers with an older file; absent until the
  *     first change
+ * @param permissions absent in a network of an earlier release, until its operator sets them
  */
 public record ClientConfig(
     Genesis genesis,
     Topology topology,
     String caCertificate,
-    @Nullable SignedTopology signedTopology) {
+    @Nullable SignedTopology signedTopology, @Nullable Permissions permissions) {
   public static final String FILE_NAME = "client.json";
 
   public ClientConfig(Genesis genesis, Topology topology, String caCertificate) {
-    this(genesis, topology, caCertificate, null);
+    this(genesis, topology, caCertificate, null, null);
   }
 
   /**
@@ -49,12 +51,24 @@ public record ClientConfig(
   private record ClusterReference(@Nullable String client) {}
 
   public ClientConfig withTopology(Topology replacement) {
-    return new ClientConfig(genesis, replacement, caCertificate, signedTopology);
+    return new ClientConfig(genesis, replacement, caCertificate, signedTopology, permissions);
   }
+
+  public ClientConfig withPermissions(Permissions replacement) {
+    return new ClientConfig(genesis, topology, caCertificate, signedTopology, replacement);
+  }
+
+  public Permissions resolvePermissions() {
+    return permissions == null ? Permissions.NONE : permissions;
+  }
+
+  /** A further field of the signed JSON. */
+  private record SignedPermissions(@Nullable Permissions permissions) {}
 
   /** Returns this network with the topology of {@code signed}, which the caller has verified. */
   public ClientConfig withSignedTopology(SignedTopology signed) {
-    return new ClientConfig(genesis, Topology.fromSigned(signed), caCertificate, signed);
+    byte[] json = signed.terms().json().getBytes(StandardCharsets.UTF_8);
+    return new ClientConfig(genesis, Topology.fromSigned(signed), caCertificate, signed, Json.decode(json, SignedPermissions.class).permissions);
   }
 
   /**
@@ -66,6 +80,7 @@ public record ClientConfig(
   public ClientConfig signTopology(SigningKey operatorKey, List<String> revokedSerials) {
     ObjectNode fields = Json.MAPPER.valueToTree(topology);
     fields.putPOJO("revoked_serials", revokedSerials);
+    fields.putPOJO("permissions", resolvePermissions());
     String json = new String(Json.encode(fields), StandardCharsets.UTF_8);
     return withSignedTopology(
         new SignedTopology.Terms(genesis.computeNetworkId(), getRevision() + 1, json)

@@ -54,11 +54,7 @@ public record Grant(Terms terms, Signature signature) {
       Ranges.requirePositive("number", number);
       Ranges.requireNonNegative("deadline", deadline);
       Ranges.require("starts_at", startsAt, 0, expiresAt);
-      byte[] utf8 = label.getBytes(StandardCharsets.UTF_8);
-      Ranges.require("label length", utf8.length, 0, MAX_LABEL_BYTES);
-      if (!new String(utf8, StandardCharsets.UTF_8).equals(label)) {
-        throw new MalformedException("label '" + label + "' has an unpaired surrogate");
-      }
+requireValidLabel(label);
     }
 
     public Hash computeId() {
@@ -68,5 +64,13 @@ public record Grant(Terms terms, Signature signature) {
     public Grant sign(SigningKey key) {
       return new Grant(this, key.sign(Domain.GRANT, this));
     }
+  }
+
+  public static void requireValidLabel(String label) {
+    byte[] utf8 = label.getBytes(StandardCharsets.UTF_8);
+      Ranges.require("label length", utf8.length, 0, MAX_LABEL_BYTES);
+      if (!new String(utf8, StandardCharsets.UTF_8).equals(label)) {
+        throw new MalformedException("label '" + label + "' has an unpaired surrogate");
+      }
   }
 }

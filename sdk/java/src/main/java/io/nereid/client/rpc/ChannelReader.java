@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.GrantList;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
@@ -86,6 +87,11 @@ public final class ChannelReader {
   /** Returns the zone's unsigned summary of the channel. {@link #getEvidence} proves the totals. */
   public CompletableFuture<ChannelView> getView(Duration timeout) {
     return getJson("", Map.of(), ChannelView.class, createDeadline(timeout));
+  }
+
+  /** Returns the zone's unsigned list of the channel's grants, with its policy. */
+  public CompletableFuture<GrantList> listGrants(Duration timeout) {
+    return getJson("/grants", Map.of(), GrantList.class, createDeadline(timeout));
   }
 
   public CompletableFuture<ChannelEvidence> getEvidence(Duration timeout) {

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * means that the subtree is empty.
  */
 public final class KeyValueLog implements AutoCloseable {
+  public static final String DIRECTORY_NAME = "log";
   public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
 
   /** Includes the first bit, which all names share. */
@@ -144,7 +145,7 @@ public final class KeyValueLog implements AutoCloseable {
   public KeyValueLog(EventLoop loop, Disk directory, int segmentBytes) {
     this.loop = loop;
     this.segmentBytes = segmentBytes;
-    this.log = RecordLog.open(loop, directory.openDirectory("log"), segmentBytes);
+    this.log = RecordLog.open(loop, directory.openDirectory(DIRECTORY_NAME), segmentBytes);
     this.checkpointFile = new AtomicFile(directory, "checkpoint");
     this.checkpointPosition = checkpointFile.read().map(CHECKPOINT_CODEC::decode).orElse(0L);
     log.replay(

@@ -1,5 +1,11 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.client.rpc.GrantClient;
+import io.nereid.client.OwnerKeyRequiredException;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.client.MisdecodedText;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain;
@@ -74,9 +80,22 @@ public final class AsyncWallet implements AutoCloseable {
   /** Also sets the size of the store's files. Compaction starts at twice {@code segmentBytes}. */
   public AsyncWallet(
       NetworkClient network, Disk directory, int zone, SigningKey key, int segmentBytes) {
+    this(network, directory, ReadCredentials.ofOwner(zone, key), null, segmentBytes);
+  }
+
+  /**
+   * Opens the wallet of a device, with its own {@code key}. It pays, refunds, withdraws, reads and
+   * exports evidence, and nothing else.
+   */
+  public AsyncWallet(NetworkClient network, Disk directory, DeviceAuthorization authorization, SigningKey key) {
+    this(network, directory, verifyDevice(network, authorization, key), authorization.toChain(), KeyValueLog.DEFAULT_SEGMENT_BYTES);
+  }
+
+  private AsyncWallet(NetworkClient network, Disk directory, ReadCredentials owner, @Nullable GrantChain grants, int segmentBytes) {
+    network.requireZone(owner.channel().zone());
     this.network = network;
-    this.owner = ReadCredentials.ofOwner(network.requireZone(zone), key);
-    this.context = WalletContext.open(network, directory, segmentBytes, owner);
+    this.owner = owner;
+    this.context = WalletContext.open(network, directory, segmentBytes, owner, grants);
     this.store = context.store();
     this.refresher = context.refresher();
     this.payments = new PaymentQueue(context);
@@ -213,7 +232,23 @@ public final class AsyncWallet implements AutoCloseable {
   /** Moves {@code amount} from the ledger account of {@code accountKey} to this channel. */
   public CompletableFuture<DepositResult> deposit(
       SigningKey accountKey, long amount, String reference, Duration timeout) {
+    requireOwner("a deposit");
     return new Deposits(context).deposit(accountKey, amount, reference, createDeadline(timeout));
+  }
+
+  /**
+   * Lets the key {@code device} pay within limits and read, and returns what it needs for that. A
+   * repeat with the same options returns the first grant.
+   */
+  public CompletableFuture<DeviceAuthorization> addDevice(PublicKey device, DeviceOptions options, Duration timeout) {
+    requireDeviceKey(device);
+    return new DeviceEnrollment(context, device, options, createDeadline(timeout)).run();
+  }
+
+  /** See {@link GrantClient#revokeDevice}. */
+  public CompletableFuture<List<ActiveGrant>> revokeDevice(PublicKey device, Duration timeout) {
+    requireDeviceKey(device);
+    return new GrantClient(network).revokeDevice(owner, device, timeout);
   }
 
   /** Returns the balance that the zone's latest signed states prove, and stores that evidence. */
@@ -401,6 +436,7 @@ public final class AsyncWallet implements AutoCloseable {
    * ledger has included the exit or, at the timeout, with the phase {@code QUEUED}.
    */
   public CompletableFuture<ExitResult> exit(Duration timeout) {
+    requireOwner("an exit");
     return ledgerOperations.exit(createDeadline(timeout));
   }
 
@@ -419,6 +455,24 @@ public final class AsyncWallet implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  private static ReadCredentials verifyDevice(NetworkClient network, DeviceAuthorization authorization, SigningKey key) {
+    authorization.verify(network.getNetworkId(), key.getPublicKey());
+    return ReadCredentials.ofDelegate(authorization.delegation(), key);
+  }
+
+  private void requireOwner(String operation) {
+    if (context.signer().isDevice()) {
+      throw new OwnerKeyRequiredException(operation, getAddress());
+    }
+  }
+
+  private void requireDeviceKey(PublicKey device) {
+    requireOwner("a change of the devices");
+    if (device.equals(getAddress().key()) || !device.isValid()) {
+      throw new IllegalArgumentException("device is " + device + ", expected a valid key other than the owner's");
+    }
   }
 
   private void requireValidRecipient(Address recipient) {

@@ -66,12 +66,17 @@ final class ChannelSearch {
   }
 
   boolean isHomeChannel() {
-    return owner.key().hasHomeZone(owner.channel().zone());
+    return isDevice() || owner.key().hasHomeZone(owner.channel().zone());
+  }
+
+  /** The owner has searched before the grant, and a device can read no other channel. */
+  private boolean isDevice() {
+    return owner.delegation() != null;
   }
 
   boolean needsSearch() {
     if (isHomeChannel()) {
-      return isOwnChannelClosed();
+      return !isDevice() && isOwnChannelClosed();
     }
     return !store.hasSearchedZones()
         || isOwnChannelClosed()

@@ -48,6 +48,10 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
         || pipeline.getMinExpiry() > call.terms.maxExpiry()) {
       return PaymentResult.ofAbandonment(payment, AbandonReason.EXPIRED, null);
     }
+    long paymentLimit = wallet.signer().getPaymentLimit();
+    if (payment.amount() > paymentLimit) {
+      return PaymentResult.ofAbandonment(payment, AbandonReason.GRANT_LIMIT, "this device pays at most " + getAmounts().format(paymentLimit) + " at once");
+    }
     Receipt original = call.terms.refunded();
     if (original != null) {
       Int128 refunded = pipeline.sumRefunds(payment.recipient(), original.debit().transfer().id());

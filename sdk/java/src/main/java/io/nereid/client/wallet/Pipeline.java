@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
@@ -68,6 +69,7 @@ final class Pipeline {
   private final WalletStore store;
   private final ZoneClock clock;
   private final ReadCredentials owner;
+  private final TransferSigner signer;
   private final Listener listener;
   private final Submitter submitter;
   private final NavigableMap<Long, TrackedTransfer> unconfirmed = new TreeMap<>();
@@ -88,11 +90,13 @@ final class Pipeline {
       WalletStore store,
       ZoneClock clock,
       ReadCredentials owner,
+      TransferSigner signer,
       Listener listener) {
     this.network = network;
     this.store = store;
     this.clock = clock;
     this.owner = owner;
+    this.signer = signer;
     this.listener = listener;
     SubmitterObserver clockCorrector =
         new SubmitterObserver() {
@@ -215,7 +219,7 @@ final class Pipeline {
     }
     append(
         call,
-        new TrackedTransfer(new Submission(SignedTransfer.sign(terms, owner.key()), opening)));
+        new TrackedTransfer(signer.signTransfer(terms, opening)));
   }
 
   /**
@@ -257,11 +261,11 @@ final class Pipeline {
     call.cancellation = CancellationState.SENT;
     Submitter.Handle handle =
         submitter.submit(
-            new Submission(SignedTransfer.sign(terms, owner.key()), opening),
+            signer.signTransfer(terms, opening),
             ChronoUnit.FOREVER.getDuration(),
             outcome -> {
               call.cancellation = CancellationState.ANSWERED;
-              if (outcome instanceof Outcome.Conflict) {
+              if (isConflict(outcome)) {
                 conflictSequence = Math.max(conflictSequence, terms.sequence());
                 call.cancellation = CancellationState.NONE;
               } else if (outcome instanceof Outcome.Refused refused
@@ -359,7 +363,7 @@ final class Pipeline {
         minExpiry = Math.max(minExpiry, header.time() + Transfer.MAX_LIFETIME_MILLIS + 1);
       }
       transfer.abandonReason = AbandonReason.fromRefusal(refused.reason());
-    } else if (outcome instanceof Outcome.Conflict) {
+    } else if (isConflict(outcome)) {
       if (isUnconfirmed(transfer)) {
         conflictSequence = Math.max(conflictSequence, transfer.getSequence());
       }
@@ -370,6 +374,16 @@ final class Pipeline {
       throw new AssertionError("no handler for " + outcome.getClass());
     }
     advance();
+  }
+
+  /**
+   * A device is told of no winner. An ended grant shows nothing about the reference either, so in
+   * both cases the wallet must read the channel before it decides.
+   */
+  private static boolean isConflict(Outcome outcome) {
+    return outcome instanceof Outcome.Conflict
+        || (outcome instanceof Outcome.Failed failed
+            && (failed.error().code() == ErrorCode.SEQUENCE_TAKEN || failed.error().code() == ErrorCode.GRANT_ENDED));
   }
 
   /** Stores the state at once, so that a pending transfer does not delay later receipts. */

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.NetworkClient;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record WalletContext(
     NetworkClient network,
     ReadCredentials owner,
+    TransferSigner signer,
     WalletStore store,
     ZoneClock clock,
     HistoryIndexer zoneHistory,
@@ -23,7 +25,7 @@ record WalletContext(
     OtherChannels otherChannels,
     ChannelRefresher refresher) {
   static WalletContext open(
-      NetworkClient network, Disk directory, int segmentBytes, ReadCredentials owner) {
+      NetworkClient network, Disk directory, int segmentBytes, ReadCredentials owner, @Nullable GrantChain grants) {
     EventLoop loop = network.getLoop();
     WalletStore store = new WalletStore(network, directory, segmentBytes, owner.channel());
     ZoneClock clock = new ZoneClock(loop);
@@ -33,6 +35,7 @@ record WalletContext(
     return new WalletContext(
         network,
         owner,
+        new TransferSigner(owner.key(), grants),
         store,
         clock,
         zoneHistory,

@@ -1,0 +1,252 @@
+import type { Channel } from '../client/channel.js';
+import { verifyWhenConfirmed } from '../client/confirmation.js';
+import { hasErrorCode } from '../client/http.js';
+import type { Network } from '../client/network.js';
+import { parseAddress } from '../encoding/address.js';
+import { checkField, type Codec, struct, type ValueOf } from '../encoding/codec.js';
+import { type Hex, positiveU64, u32 } from '../encoding/primitives.js';
+import {
+  describeValue,
+  InputError,
+  NereidError,
+  requireEqual,
+  requireEvidence,
+  ZoneSealedError,
+} from '../errors.js';
+import { GrantEvidence } from '../protocol/channel-types.js';
+import { type SigningKey, verifySignature } from '../protocol/ed25519.js';
+import { listGrantSignatures } from '../protocol/grant-rules.js';
+import {
+  type ActiveGrant,
+  Grant,
+  GrantChain,
+  type GrantList,
+  GrantRevocation,
+  GrantRevocationTerms,
+  GrantTerms,
+  labelText,
+  type Limits,
+} from '../protocol/grant-types.js';
+import { encodeMessage, Tag } from '../protocol/messages.js';
+import { Delegation, DelegationTerms, signDelegation } from '../protocol/signing.js';
+import type { PaymentLookup } from './payment-lookup.js';
+import { submitRevocation } from './revocation.js';
+
+const DAY_MILLIS = 86_400_000;
+const LOG_WINDOW_MILLIS = 300_000n;
+/** A `zone_time` is at most this far ahead of the zone's next block. */
+const ZONE_TIME_LEAD_MILLIS = 10_000n;
+
+/** What an owner gives a device. It holds no secret, and is useless without the device's key. */
+export const DeviceAuthorization = struct({ version: u32, grant: Grant, delegation: Delegation });
+export type DeviceAuthorization = ValueOf<typeof DeviceAuthorization>;
+
+export interface DeviceParams {
+  /** The public key of the device. */
+  readonly device: Hex;
+  /** The most that it pays in one period, in minor units. */
+  readonly periodLimit: bigint;
+  /** The largest payment. Default: `periodLimit`. */
+  readonly paymentLimit?: bigint;
+  /** Counted from now. Default: one day. */
+  readonly periodMillis?: number;
+  /** Default: 365 days. */
+  readonly expiresInMillis?: number;
+  /** Its name in the owner's list, which its payees see too. */
+  readonly label?: string;
+}
+
+export interface DeviceParts {
+  readonly network: Network;
+  readonly channel: Channel;
+  readonly key: SigningKey;
+  readonly lookup: PaymentLookup;
+}
+
+const toDelegationTerms = ({ networkId, channel, grantee, expiresAt }: GrantTerms) => ({
+  networkId,
+  channel,
+  delegate: grantee,
+  expiresAt,
+});
+
+/** Checks that the channel's owner has authorized `deviceKey`. */
+export async function verifyAuthorization(
+  { version, grant, delegation }: DeviceAuthorization,
+  networkId: Hex,
+  deviceKey: Hex,
+): Promise<void> {
+  const { terms } = grant;
+  requireEqual("the authorization's version", version, 1);
+  requireEqual("the grant's network_id", terms.networkId, networkId);
+  requireEqual("the grant's kind", terms.kind, 'device');
+  requireEqual("the grant's grantee", terms.grantee, deviceKey);
+  const signed = [
+    ...listGrantSignatures({ grant }),
+    {
+      key: parseAddress(terms.channel).publicKey,
+      message: encodeMessage(Tag.DELEGATION, DelegationTerms, toDelegationTerms(terms)),
+      signature: delegation.signature,
+    },
+  ];
+  const results = await Promise.all(
+    signed.map(({ key, message, signature }) => verifySignature(key, message, signature)),
+  );
+  requireEvidence(
+    !results.includes(false),
+    `the owner of ${terms.channel} has not signed this grant and its delegation`,
+  );
+}
+
+/** Logs a grant for the device, or finds that of an earlier call. */
+export async function addDevice(
+  parts: DeviceParts,
+  params: DeviceParams,
+  signal: AbortSignal,
+): Promise<DeviceAuthorization> {
+  const { network, channel, key } = parts;
+  const limits = checkLimits(params);
+  const lifetime = checkMillis('expiresInMillis', params.expiresInMillis ?? 365 * DAY_MILLIS);
+  const label = checkField('label', labelText, params.label ?? '');
+  await claimPayingChannel(parts, signal);
+  for (;;) {
+    const list = await channel.listGrants({ signal });
+    const { zoneTime } = list;
+    const terms = chooseTerms(list, {
+      networkId: network.verifier.networkId,
+      channel: channel.address,
+      number: list.nextNumber,
+      kind: 'device',
+      grantee: params.device,
+      deadline: zoneTime + LOG_WINDOW_MILLIS,
+      startsAt: zoneTime > ZONE_TIME_LEAD_MILLIS ? zoneTime - ZONE_TIME_LEAD_MILLIS : 0n,
+      expiresAt: zoneTime + lifetime,
+      limits,
+      label,
+    });
+    const grant = { terms, signature: await key.sign(encodeMessage(Tag.GRANT, GrantTerms, terms)) };
+    try {
+      const { inclusion } = await postOrder(
+        parts,
+        '/v1/grants',
+        GrantChain.toJson({ grant }),
+        GrantEvidence,
+        signal,
+      );
+      await verifyWhenConfirmed(
+        () => network.answerVerifier.verifyGrant({ grants: { grant }, inclusion }),
+        signal,
+      );
+      return { version: 1, grant, delegation: await signDelegation(key, toDelegationTerms(terms)) };
+    } catch (error) {
+      // Another grant took the number, which may be that of an earlier call.
+      if (!hasErrorCode(error, 'grant_ended')) throw error;
+    }
+  }
+}
+
+/** Returns the grants that `device` had. In a sealed zone nothing can pay, so only its reads remain to be ended. */
+export async function revokeDevice(
+  parts: DeviceParts,
+  device: Hex,
+  signal: AbortSignal,
+): Promise<ActiveGrant[]> {
+  const { network, channel, key } = parts;
+  let grants: ActiveGrant[] = [];
+  try {
+    grants = listDevices(await channel.listGrants({ signal }), device);
+    for (const {
+      id,
+      terms: { number },
+    } of grants) {
+      const terms = {
+        networkId: network.verifier.networkId,
+        channel: channel.address,
+        number,
+        grantId: id,
+        signer: key.publicKey,
+      };
+      const signature = await key.sign(encodeMessage(Tag.GRANT_REVOCATION, GrantRevocationTerms, terms));
+      await postOrder(
+        parts,
+        '/v1/grant-revocations',
+        GrantRevocation.toJson({ terms, signature }),
+        GrantRevocation,
+        signal,
+      );
+    }
+  } catch (error) {
+    if (!(error instanceof ZoneSealedError)) throw error;
+  }
+  await submitRevocation(network, { key, channel: channel.address, delegate: device }, signal);
+  return grants;
+}
+
+const listDevices = ({ grants }: GrantList, key: Hex): ActiveGrant[] =>
+  grants.filter(({ terms }) => terms.kind === 'device' && terms.grantee === key);
+
+/** A second grant for one key would double its limits, so a repeat returns the first. */
+function chooseTerms(list: GrantList, terms: GrantTerms): GrantTerms {
+  const listed = listDevices(list, terms.grantee)[0]?.terms;
+  if (!listed) return terms;
+  // The list is unsigned, so the owner signs its terms only if they grant no more than this call.
+  const describe = ({ networkId, channel, limits, label }: GrantTerms) =>
+    [networkId, channel, limits.paymentLimit, limits.periodLimit, limits.periodMillis, label].join();
+  if (
+    describe(listed) !== describe(terms) ||
+    listed.deadline > terms.deadline + ZONE_TIME_LEAD_MILLIS ||
+    listed.expiresAt > terms.expiresAt + ZONE_TIME_LEAD_MILLIS
+  )
+    throw new InputError(
+      `${terms.grantee} is a device with other terms; revoke it, and add a new key`,
+      'device',
+    );
+  return listed;
+}
+
+/** A device never searches the key's other zones, so its grant counts as the channel's first payment. */
+async function claimPayingChannel(parts: DeviceParts, signal: AbortSignal): Promise<void> {
+  const { otherChannels } = parts.lookup;
+  const { view } = await parts.lookup.readHead([], signal);
+  if (view.creditSequence === 0n)
+    throw new NereidError(`channel ${view.channel} has received no deposit or payment`);
+  if (view.sequence === 0n && otherChannels.hasPayingChannel())
+    throw new NereidError('the key pays from its channel in another zone, until that one has an exit');
+  if (!view.exiting && otherChannels.needsSearchAfterFlag()) {
+    await otherChannels.setOwnFlag(signal);
+    await claimPayingChannel(parts, signal);
+  }
+}
+
+function postOrder<T>(
+  { network, channel }: DeviceParts,
+  path: string,
+  body: unknown,
+  answer: Codec<T>,
+  signal: AbortSignal,
+): Promise<T> {
+  const request = {
+    path,
+    headers: { 'content-type': 'application/json' },
+    body: JSON.stringify(body),
+    signal,
+  };
+  return network.getZone(parseAddress(channel.address).zone).replicas.fetchJson(answer, request);
+}
+
+function checkLimits({
+  periodLimit,
+  paymentLimit = periodLimit,
+  periodMillis = DAY_MILLIS,
+}: DeviceParams): Limits {
+  checkField('periodLimit', positiveU64, periodLimit);
+  if (checkField('paymentLimit', positiveU64, paymentLimit) > periodLimit)
+    throw new InputError(`${paymentLimit} is above periodLimit ${periodLimit}`, 'paymentLimit');
+  return { paymentLimit, periodLimit, periodMillis: checkMillis('periodMillis', periodMillis) };
+}
+
+function checkMillis(field: string, millis: number): bigint {
+  if (!Number.isSafeInteger(millis) || millis <= 0)
+    throw new InputError(`expected a positive integer, got ${describeValue(millis)}`, field);
+  return BigInt(millis);
+}
