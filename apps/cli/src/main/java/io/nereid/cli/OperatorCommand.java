@@ -27,6 +27,8 @@ import picocli.CommandLine.Command;
       RestartCommand.class,
       UpgradeCommand.class,
       EnableGrantsCommand.class,
+      ServiceKeyCommand.Issue.class,
+      ServiceKeyCommand.Revoke.class,
       GrantSupportCommand.class,
       RevokeSupportCommand.class,
       DeclareLostCommand.class

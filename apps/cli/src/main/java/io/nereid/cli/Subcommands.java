@@ -35,6 +35,7 @@ final class Subcommands {
     factories.put("console", () -> new ConsoleCommand());
     factories.put("operator", () -> new OperatorCommand());
     factories.put("support", () -> new SupportCommand());
+    factories.put("policy", () -> new PolicyCommand());
     // Verification.
     factories.put("audit", () -> new AuditCommand());
     factories.put("simulate", () -> new SimulateCommand());

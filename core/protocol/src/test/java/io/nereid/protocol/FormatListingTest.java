@@ -1,5 +1,7 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.api.PolicyView;
+import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.api.GrantList;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -78,6 +80,8 @@ class FormatListingTest {
             Split.class,
             GrantEvidence.class,
             GrantList.class,
+            PolicyView.class,
+            ServiceToken.class,
             Entry.class,
             Submission.class,
             BatchFormat.IndexedOutcome.class,

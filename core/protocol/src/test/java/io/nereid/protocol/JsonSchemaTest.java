@@ -1,5 +1,8 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.api.FeedPage;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.grant.GrantRevocation;
@@ -112,6 +115,9 @@ class JsonSchemaTest {
             GrantEvidence.class,
             GrantRevocation.class,
             GrantList.class,
+            PolicyOrder.class,
+            PolicyView.class,
+            FeedPage.class,
             ReplicaStatus.class,
             WatchtowerStatus.class,
             Claim.class,

@@ -1,5 +1,6 @@
 package io.nereid.gateway;
 
+import io.nereid.peer.api.GrantOperations;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
@@ -70,6 +71,7 @@ final class GatewayApi {
   private void addZoneRoutes() {
     routes.add(ZoneOperations.SUBMIT, (_, submission, reply) -> submit(submission, reply));
     routes.forwardRead(ZoneOperations.READ_CHANNEL, read -> read);
+    addGrantRoutes();
     routes.forwardRead(ZoneOperations.READ_OUTCOME, ZoneOperations.OutcomeRead::read);
     new SearchRoute(front, backends).addTo(routes);
     routes.forwardRead(ZoneOperations.READ_TITLE_PROOF, read -> read);
@@ -96,6 +98,18 @@ final class GatewayApi {
           "/v1/channels/{address}/" + chain.getPathSegment() + "/stream",
           (exchange, path) -> openStream(exchange, path, chain));
     }
+  }
+
+  private void addGrantRoutes() {
+    routes.forward(GrantOperations.LOG_GRANT, it -> getReplicas(it.terms().channel()));
+    routes.forward(GrantOperations.REVOKE_GRANT, it -> getReplicas(it.terms().channel()));
+    routes.forward(GrantOperations.SET_POLICY, it -> getReplicas(it.terms().channel()));
+    routes.forward(GrantOperations.READ_POLICY, it -> getReplicas(it.channel()));
+    routes.forwardRead(GrantOperations.LIST_GRANTS, read -> read);
+  }
+
+  private Backend getReplicas(Address channel) {
+    return backends.getZone(channel.zone()).replicas();
   }
 
   private void addWatchtowerRoutes() {

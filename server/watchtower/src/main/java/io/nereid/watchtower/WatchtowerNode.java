@@ -1,5 +1,6 @@
 package io.nereid.watchtower;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
@@ -33,7 +34,7 @@ public final class WatchtowerNode {
       Topology topology,
       StoreOptions options,
       WatchtowerCredentials credentials,
-      Supplier<SupportAgents> supportAgents) {
+      Supplier<SupportAgents> supportAgents, Supplier<Permissions> permissions) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
     ledger.followHead(topology::requireZones);
     WatchtowerStore store =
@@ -46,7 +47,7 @@ public final class WatchtowerNode {
             options,
             credentials.generation());
     WatchtowerServices.start(
-        environment, genesis, topology, ledger, store, credentials, supportAgents);
+        environment, genesis, topology, ledger, store, credentials, supportAgents, permissions);
     return new WatchtowerNode(store.listArchives());
   }
 

@@ -1,5 +1,6 @@
 package io.nereid.harness;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
@@ -176,6 +177,7 @@ public final class SimulatedCluster {
   private Topology topology;
   private final Map<NodeId, Topology> installedTopologies = new HashMap<>();
   private SupportAgents supportAgents = SupportAgents.NONE;
+  private Permissions permissions = Permissions.INITIAL;
   private final Host client;
   private final Map<NodeId, GroupNode> groupNodes = new HashMap<>();
   private final Map<NodeId, LedgerNode> ledgerNodes = new HashMap<>();
@@ -270,7 +272,7 @@ public final class SimulatedCluster {
                       installed,
                       storeOptions,
                       Objects.requireNonNull(watchtowerCredentials.get(node.name())),
-                      () -> supportAgents);
+                      () -> supportAgents, () -> permissions);
               case ZONE ->
                   groupNodes.put(
                       node.name(),
@@ -392,6 +394,15 @@ public final class SimulatedCluster {
   /** Replaces the {@code support.json} of every watchtower. */
   public void setSupportAgents(SupportAgents agents) {
     supportAgents = agents;
+  }
+
+  public Permissions getPermissions() {
+    return permissions;
+  }
+
+  /** Gives every node the {@code permissions} of a new revision of the topology. */
+  public void setPermissions(Permissions permissions) {
+    this.permissions = permissions;
   }
 
   public SigningKey getOperatorKey() {

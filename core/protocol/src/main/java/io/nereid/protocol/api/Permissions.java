@@ -1,5 +1,6 @@
 package io.nereid.protocol.api;
 
+import java.util.Locale;
 import java.util.List;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.PublicKey;
@@ -34,8 +35,10 @@ public record Permissions(boolean grantsEnabled, List<ServiceKey> keys) {
     }
   }
 
-  public boolean hasRole(PublicKey key, Role role) {
-    return keys.stream().anyMatch(it -> it.role == role && it.key.equals(key));
+  public void requireRole(PublicKey key, Role role) {
+    if (keys.stream().noneMatch(it -> it.role == role && it.key.equals(key))) {
+      throw new ApiException(ErrorCode.UNAUTHORIZED, "the operator lists no " + role.name().toLowerCase(Locale.ROOT) + " key " + key);
+    }
   }
 
   public Permissions withGrantsEnabled() {

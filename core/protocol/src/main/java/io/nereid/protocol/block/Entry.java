@@ -1,5 +1,7 @@
 package io.nereid.protocol.block;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.CreditState;
@@ -20,6 +22,7 @@ import io.nereid.protocol.merkle.SumNode;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a zone's state. Replaying a zone's entries in order reproduces its state. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 public sealed interface Entry {
   default Hash computeLeaf() {
     Codec<Entry> codec = Codec.of(Entry.class);
@@ -33,6 +36,7 @@ public sealed interface Entry {
    *     0 for a same-zone payment, whose {@link Credit} is the next entry
    */
   @Variant(1)
+  @JsonTypeName("debit")
   record Debit(SignedTransfer transfer, StateOpening opening, long linkSequence) implements Entry {
     @Override
     public Hash computeLeaf() {
@@ -42,6 +46,7 @@ public sealed interface Entry {
 
   /** Extends the recipient's credit chain by a payment. */
   @Variant(2)
+  @JsonTypeName("credit")
   record Credit(SignedTransfer transfer, long linkSequence, CreditOpening opening)
       implements Entry {
     public CreditState toCreditState() {
@@ -57,6 +62,7 @@ public sealed interface Entry {
 
   /** Extends a credit chain by a deposit or a reclaim, which both raise {@code deposit_total}. */
   @Variant(3)
+  @JsonTypeName("ledger_credit")
   record LedgerCredit(LedgerEvent.Credited event, CreditOpening opening) implements Entry {
     public CreditState toCreditState() {
       return new CreditState(event.channel(), event.sourceId(), event.amount(), opening);
@@ -70,6 +76,7 @@ public sealed interface Entry {
 
   /** Promises that the zone never signs the transfer. */
   @Variant(4)
+  @JsonTypeName("refusal")
   record Refusal(Hash transferId, long expiresAt, RefusalReason reason) implements Entry {
     @Override
     public Hash computeLeaf() {
@@ -79,14 +86,17 @@ public sealed interface Entry {
 
   /** The debit evidence of the next {@code proof.indices().size()} entries, all {@link Credit}s. */
   @Variant(5)
+  @JsonTypeName("arrival")
   record Arrival(SignedHeader source, Multiproof proof) implements Entry {}
 
   /** A peer's countersignatures, which complete the receipts of this zone's earlier debits. */
   @Variant(6)
+  @JsonTypeName("confirmation")
   record Confirmation(CreditSegment segment) implements Entry {}
 
   /** An exit, payout or settlement that the zone has consumed from the ledger. */
   @Variant(7)
+  @JsonTypeName("ledger_notice")
   record LedgerNotice(LedgerEvent event) implements Entry {}
 
   /**
@@ -95,6 +105,7 @@ public sealed interface Entry {
    * @param titlesRoot the root of the sum tree, in which a negative title counts as zero
    */
   @Variant(8)
+  @JsonTypeName("checkpoint")
   record Checkpoint(long nextEpoch, SumNode titlesRoot, Books books) implements Entry {}
 
   /**
@@ -105,14 +116,17 @@ public sealed interface Entry {
    * @param digest of the zone's whole state before this entry, under those rules
    */
   @Variant(16)
+  @JsonTypeName("state_digest")
   record StateDigest(int rulesVersion, Hash digest) implements Entry {}
 
   /** Ends a delegate's reads. It changes no state: the watchtowers' index is its only record. */
   @Variant(17)
+  @JsonTypeName("delegate_revoked")
   record DelegateRevoked(Revocation revocation) implements Entry {}
 
   /** Adds a grant. For a grant that the channel has, it only renews the proof. */
   @Variant(18)
+  @JsonTypeName("granted")
   record Granted(GrantChain grants) implements Entry {}
 
   /**
@@ -121,6 +135,7 @@ public sealed interface Entry {
    * @param device the key of an ended device, whose reads end as with {@link DelegateRevoked}
    */
   @Variant(19)
+  @JsonTypeName("grant_revoked")
   record GrantRevoked(GrantRevocation revocation, @Nullable PublicKey device) implements Entry {
     /** Returns the terms of the revocation of reads that this entry implies, if any. */
     public Revocation.@Nullable Terms toRevocationTerms() {
@@ -133,5 +148,6 @@ public sealed interface Entry {
 
   /** Replaces a channel's policy, and opens the channel. */
   @Variant(20)
+  @JsonTypeName("policy_set")
   record PolicySet(PolicyOrder order) implements Entry {}
 }

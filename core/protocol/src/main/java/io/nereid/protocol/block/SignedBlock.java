@@ -3,7 +3,7 @@ package io.nereid.protocol.block;
 import io.nereid.protocol.codec.Codec;
 import java.util.List;
 
-/** A block as watchtowers store it. It holds openings, so it never goes to a client. */
+/** A block as watchtowers store it. It holds openings, so only a feed key may read it. */
 public record SignedBlock(SignedHeader signedHeader, List<Entry> entries) {
   private static final Codec<SignedHeader> HEADER_CODEC = Codec.of(SignedHeader.class);
 

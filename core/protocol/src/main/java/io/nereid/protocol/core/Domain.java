@@ -73,7 +73,8 @@ public enum Domain {
   SEARCH(0x34, 1),
 
   TOPOLOGY(0x70, 1),
-  SUPPORT_LOOKUP(0x71, 1);
+  SUPPORT_LOOKUP(0x71, 1),
+  SERVICE_TOKEN(0x72, 1);
 
   private static final ThreadLocal<Hasher> HASHER = ThreadLocal.withInitial(Hasher::new);
 

@@ -1,5 +1,7 @@
 package io.nereid.watchtower.api;
 
+import io.nereid.peer.api.GrantOperations;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.Service;
@@ -33,7 +35,7 @@ public final class WatchtowerServices {
       LedgerClient ledger,
       WatchtowerStore store,
       WatchtowerCredentials credentials,
-      Supplier<SupportAgents> supportAgents) {
+      Supplier<SupportAgents> supportAgents, Supplier<Permissions> permissions) {
     List<ZoneArchive> archives = store.listArchives();
     Duties duties = new Duties(env, genesis, topology, ledger, archives, credentials);
     AuditService audit =
@@ -65,6 +67,7 @@ public final class WatchtowerServices {
         ZoneOperations.REVOKE_DELEGATE,
         new RevocationRoute(env.loop(), genesis.computeNetworkId(), history));
     service.add(WatchtowerOperations.READ_BLOCK_HASH, new BlockHashRoute(env.loop(), history));
+    service.addEncoded(GrantOperations.READ_FEED, new FeedRoute(env.loop(), genesis.computeNetworkId(), permissions, history));
     env.router()
         .addRoute(
             "POST",

@@ -1,5 +1,6 @@
 package io.nereid.watchtower.history;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.crypto.Ed25519;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.peer.api.PageQuery;
@@ -162,7 +163,7 @@ final class StoreBenchmark {
                       topology.getSlots(node),
                       1,
                       new SplittableRandom(node.index())),
-                  () -> SupportAgents.NONE));
+                  () -> SupportAgents.NONE, () -> Permissions.NONE));
     }
     for (int index = 0; index < load.zoneCount; index++) {
       NodeId node = NodeId.ofReplica(index, 0);
