@@ -81,11 +81,13 @@ export async function verifyAuthorization(
   requireEqual("the grant's network_id", terms.networkId, networkId);
   requireEqual("the grant's kind", terms.kind, 'device');
   requireEqual("the grant's grantee", terms.grantee, deviceKey);
+  for (const [field, expected] of Object.entries(toDelegationTerms(terms)))
+    requireEqual(`the delegation's ${field}`, delegation.terms[field as keyof Delegation['terms']], expected);
   const signed = [
     ...listGrantSignatures({ grant }),
     {
       key: parseAddress(terms.channel).publicKey,
-      message: encodeMessage(Tag.DELEGATION, DelegationTerms, toDelegationTerms(terms)),
+      message: encodeMessage(Tag.DELEGATION, DelegationTerms, delegation.terms),
       signature: delegation.signature,
     },
   ];

@@ -1,5 +1,6 @@
 package io.nereid.node;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.peer.topology.TopologyGossip;
@@ -72,6 +73,9 @@ final class HostedNode {
 
   /** The content of {@code revoked.json}. */
   private volatile Set<BigInteger> installedRevocations;
+
+  /** Those of the newest topology. */
+  private volatile Permissions permissions = Permissions.NONE;
 
   /** Owned by the event loop. */
   private boolean isStopping;
@@ -150,7 +154,7 @@ final class HostedNode {
                 nodeCount);
     server =
         loop.call(
-            () -> Servers.start(environment, acceptor, clients, description, config, latency));
+            () -> Servers.start(environment, acceptor, clients, description, config, () -> permissions, latency));
     loop.runAndWait(
         () ->
             ProcessHealth.start(
@@ -240,6 +244,7 @@ final class HostedNode {
 
   /** Runs on the event loop. */
   private void applyNetwork(ClientConfig description) {
+    permissions = description.resolvePermissions();
     Set<BigInteger> revokedSerials = listRevokedSerials(description);
     network.reconfigure(description.topology(), revokedSerials);
     if (revokedSerials.contains(certificateSerial) && !isStopping) {

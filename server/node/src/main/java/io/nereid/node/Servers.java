@@ -1,5 +1,7 @@
 package io.nereid.node;
 
+import io.nereid.protocol.api.Permissions;
+import java.util.function.Supplier;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.protocol.core.Genesis;
@@ -36,6 +38,7 @@ final class Servers {
       @Nullable ClientEnvironment clients,
       ClientConfig network,
       NodeDirectory config,
+      Supplier<Permissions> permissions,
       ServerLatency latency) {
     Genesis genesis = network.genesis();
     Topology topology = network.topology();
@@ -62,7 +65,7 @@ final class Servers {
             topology,
             config.readStoreOptions(),
             config.readWatchtowerCredentials(),
-            config::readSupportAgents);
+            config::readSupportAgents, permissions);
         yield Runnable::run;
       }
       // GatewayListeners starts it, with the loops that it needs.
@@ -74,7 +77,7 @@ final class Servers {
                   genesis,
                   topology,
                   settings.resolveZoneOptions(),
-                  config::findZoneKey,
+                  config::findZoneKey, permissions,
                   latency)
               ::prepareShutdown;
     };

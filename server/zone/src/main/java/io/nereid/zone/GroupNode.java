@@ -1,5 +1,7 @@
 package io.nereid.zone;
 
+import io.nereid.protocol.api.Permissions;
+import java.util.function.Supplier;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -68,9 +70,10 @@ public final class GroupNode {
       Topology topology,
       ZoneOptions options,
       ZoneKeys keys,
+      Supplier<Permissions> permissions,
       ServerLatency server) {
     GroupApi api = new GroupApi(env, clients, genesis, topology);
-    GroupContext group = GroupContext.create(env, genesis, topology, options, keys, server, api);
+    GroupContext group = GroupContext.create(env, genesis, topology, options, keys, permissions, server, api);
     GroupNode node = new GroupNode(group);
     LedgerHead storedHead = group.registryStore().getHead();
     if (storedHead != null) {

@@ -287,6 +287,7 @@ public final class SimulatedCluster {
                           installed,
                           getZoneOptions(node.name()),
                           (zone, generation) -> zoneKeys.get(zone).get(generation),
+() -> permissions,
                           new ServerLatency()));
             }
           });

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 public record ZoneSettings(
     @Nullable SnapshotPolicy snapshots,
     @Nullable Long entriesPerUpload,
-    @Nullable Integer maxChannels) {
+    @Nullable Integer maxChannels, @Nullable Integer maxGrants) {
   ZoneOptions toOptions() {
     ZoneOptions defaults = ZoneOptions.DEFAULT;
     return new ZoneOptions(
         requireNonNullElse(snapshots, defaults.snapshots()),
         requireNonNullElse(entriesPerUpload, defaults.entriesPerUpload()),
-        requireNonNullElse(maxChannels, defaults.maxChannels()));
+        requireNonNullElse(maxChannels, defaults.maxChannels())).withMaxGrants(requireNonNullElse(maxGrants, defaults.maxGrants()));
   }
 }

@@ -1,5 +1,8 @@
 package io.nereid.zone.api;
 
+import io.nereid.peer.api.GrantOperations;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.api.PolicyView;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
@@ -80,6 +83,7 @@ final class ZoneApi {
         new ChannelReads(
             loop, service, context.genesis().computeNetworkId(), leader, relay, authorizer);
     addReads(reads);
+    new GrantApi(context, loop, relay, leader).addOperations(service, reads);
     service.addEncoded(
         ZoneOperations.READ_TITLE_LIST,
         (read, reply) -> {

@@ -58,6 +58,7 @@ final class Admission {
   private final EventLoop loop;
   private final ZoneState state;
   private final ZoneClock clock;
+  private final GrantGate grantGate;
   private final OpenReplies replies;
   private final Consumer<Request> onSequenceTaken;
   private final DelayLimit limit;
@@ -89,6 +90,7 @@ final class Admission {
       OpenReplies replies,
       Links links,
       ZoneClock clock,
+      GrantGate grantGate,
       Supplier<Int128> netDebitCap,
       Consumer<Request> onSequenceTaken,
       Runnable onQueued) {
@@ -96,6 +98,7 @@ final class Admission {
     this.loop = loop;
     this.state = state;
     this.clock = clock;
+    this.grantGate = grantGate;
     this.replies = replies;
     this.onSequenceTaken = onSequenceTaken;
     Consumer<Request> onReady =
@@ -217,16 +220,18 @@ final class Admission {
 
     refusalShares.removeExpired(batchTime);
     List<Request> admitted = new ArrayList<>(verified.size());
+    int signatureCount = 0;
     for (Request first : verified) {
       Request request = first;
       while (request != null && isAdmissible(request, batchTime)) {
         admitted.add(request);
+        signatureCount += request.submission.transfer().countSignatures();
         request.isProposed = true;
         outflowShares.onProposed(request, batchTime);
         proposedStates.add(request.terms().nextStateHash());
         Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
         request = successor == null ? null : successor.request;
-        if (request != null && admitted.size() >= maxCount) {
+        if (request != null && signatureCount >= maxCount) {
           queue.addFirst(request);
           break;
         }
@@ -287,6 +292,8 @@ final class Admission {
       request.failUnknownChannel(releasedBlockTime > terms.expiresAt());
     } else if (terms.sequence() <= channel.sequence()) {
       onSequenceTaken.accept(request);
+    } else if (grantGate.tryReject(request)) {
+      return false;
     } else if (!request.isRecipientValid) {
       request.fail(createKeyError(terms.recipient()));
     } else if (terms.expiresAt() - batchTime > Transfer.MAX_LIFETIME_MILLIS) {
@@ -370,10 +377,6 @@ final class Admission {
     if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
       return createKeyError(recipient);
     }
-    if (terms.findExtension() != null) {
-      return ApiError.of(
-          ErrorCode.NOT_ENABLED, "the zone accepts no transfer with a grant_id or a split");
-    }
     if (!terms.isOpenedBy(submission.opening())) {
       return ApiError.of(
           ErrorCode.MALFORMED,
@@ -381,6 +384,6 @@ final class Admission {
               + terms.nextStateHash()
               + " is not the hash of the terms and the opening");
     }
-    return null;
+    return terms.findExtension() == null ? null : GrantGate.findError(submission.transfer());
   }
 }

@@ -51,6 +51,8 @@ public final class Leader {
   private final Links links;
   private final Admission admission;
   private final RevocationQueue revocations;
+  private final GrantOrders orders;
+  private final GrantGate grantGate;
   private final ReadBarrier barrier;
   private final Sequencer sequencer;
   private final ZoneReads reads;
@@ -92,7 +94,8 @@ public final class Leader {
             this::onReleased,
             group::confirmLeadership);
     closings = new ClosingPublisher(context, loop, state, generation, key, releases);
-    outcomes = new OutcomeSender(context, loop, releases, this::resolveTakenSequence);
+    grantGate = new GrantGate(state, releases);
+    outcomes = new OutcomeSender(context, loop, releases, grantGate, this::resolveTakenSequence);
     links =
         new Links(
             context, loop, state, ledger, groupLeader.getLinks(), this::wakeSequencer, outcomes);
@@ -104,12 +107,14 @@ public final class Leader {
             replies,
             links,
             clock,
+            grantGate,
             ledger::getNetDebitCap,
             this::resolveTakenSequence,
             this::wakeSequencer);
     barrier = new ReadBarrier(state, releases, this::wakeSequencer);
     RevokedDelegates revoked = new RevokedDelegates(context, loop, state, barrier);
     revocations = new RevocationQueue(state, revoked, this::wakeSequencer);
+    orders = new GrantOrders(context, state, replies, revoked, this::wakeSequencer);
     sequencer =
         new Sequencer(
             context,
@@ -121,6 +126,7 @@ public final class Leader {
             links,
             admission,
             revocations,
+            orders,
             releases,
             barrier,
             group);
@@ -168,7 +174,7 @@ public final class Leader {
 
   /** {@code arrivalNanos} is when this process received {@code submission}. */
   public void submit(Submission submission, long arrivalNanos, Reply<Outcome> reply) {
-    admission.enqueue(submission, arrivalNanos, reply, reads.hasLookupCapacity());
+    admission.enqueue(submission, arrivalNanos, grantGate.hideWinner(submission.transfer(), reply), reads.hasLookupCapacity());
   }
 
   /** Replies once a released block holds {@code revocation}. */
@@ -179,6 +185,10 @@ public final class Leader {
   /** Returns the median of the replicas' clocks, which one wrong clock does not move. */
   public long getTimeMillis() {
     return groupClock.getAsLong();
+  }
+
+  public GrantOrders getOrders() {
+    return orders;
   }
 
   public ZoneReads getReads() {
@@ -278,6 +288,10 @@ public final class Leader {
     releases.runWhenReleased(() -> admission.onReleased(proposal.requests()));
     int revocationCount = proposal.batch().revocations().size();
     releases.runWhenReleased(() -> revocations.onReleased(revocationCount));
+    if (!result.orderResults().isEmpty()) {
+      ProvenBlock block = lastBlock;
+      releases.runWhenReleased(() -> orders.onReleased(result.orderResults(), block));
+    }
     isUploadDue |= machine.getState().getEntryCount() / entriesPerUpload > uploadCount;
     if (snapshot != null) {
       uploadSnapshot(snapshot);

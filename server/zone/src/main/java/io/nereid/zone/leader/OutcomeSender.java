@@ -41,6 +41,7 @@ final class OutcomeSender implements Link.CreditListener {
   private final EventLoop loop;
   private final ZoneMetrics metrics;
   private final ReleaseQueue releases;
+  private final GrantGate grantGate;
   private final Clients clients;
   private final int zone;
   private final SlowPaymentLog slowPayments;
@@ -58,10 +59,12 @@ final class OutcomeSender implements Link.CreditListener {
       ZoneContext context,
       EventLoop loop,
       ReleaseQueue releases,
+      GrantGate grantGate,
       Consumer<Request> onSequenceTaken) {
     this.loop = loop;
     this.metrics = context.metrics();
     this.releases = releases;
+    this.grantGate = grantGate;
     this.clients = context.clients();
     this.zone = context.getZone();
     this.slowPayments = new SlowPaymentLog(loop);
@@ -83,7 +86,11 @@ final class OutcomeSender implements Link.CreditListener {
       case Decision.Skipped.UNKNOWN_CHANNEL -> request.failUnknownChannel(false);
       case Decision.Skipped.UNKNOWN_PRIOR_STATE -> request.failUnknownPriorState();
       case Decision.Skipped.GRANT_ABSENT ->
-          throw new IllegalStateException("admission took a grant");
+          {
+        if (!grantGate.tryReject(request)) {
+          throw new IllegalStateException("an absent grant is logged: " + request.terms());
+        }
+      }
       case Decision.Skipped.REFUSAL_TABLE_FULL -> request.fail(Admission.OVERLOADED);
     }
   }

@@ -60,8 +60,10 @@ final class Round {
   }
 
   void addRequest(Request request) {
-    requestCount++;
-    Verifier.Check check = verifier.addCheck(1, request.submission.transfer()::addTo);
+    // A grant is no larger than a transfer, so this count also bounds the batch's size.
+    int signatureCount = request.submission.transfer().countSignatures();
+    requestCount += signatureCount;
+    Verifier.Check check = verifier.addCheck(signatureCount, request.submission.transfer()::addTo);
     Verifier.Check recipient = verifier.addKeyCheck(request.terms().recipient().key());
     completions.add(
         () -> {
@@ -74,7 +76,7 @@ final class Round {
                     ErrorCode.BAD_SIGNATURE,
                     "transfer.signature is not a signature of "
                         + request.terms().sender()
-                        + " on transfer.terms"));
+                        + (request.terms().grantId() == null ? "" : ", through transfer.grants,") + " on transfer.terms"));
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.zone.state.GrantOrder;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
@@ -37,6 +38,7 @@ final class Sequencer {
   private final Links links;
   private final Admission admission;
   private final RevocationQueue revocations;
+  private final GrantOrders orders;
   private final ReleaseQueue releases;
   private final ReadBarrier reads;
   private final GroupSequencer group;
@@ -58,6 +60,7 @@ final class Sequencer {
       Links links,
       Admission admission,
       RevocationQueue revocations,
+      GrantOrders orders,
       ReleaseQueue releases,
       ReadBarrier reads,
       GroupSequencer group) {
@@ -71,6 +74,7 @@ final class Sequencer {
     this.links = links;
     this.admission = admission;
     this.revocations = revocations;
+    this.orders = orders;
     this.releases = releases;
     this.reads = reads;
     this.group = group;
@@ -110,6 +114,7 @@ final class Sequencer {
         && (admission.getQueueLength() > 0
             || (reads.hasReads() && uncommitted.isEmpty())
             || revocations.hasInput()
+|| orders.hasInput()
             || ledger.hasInput()
             || links.hasArrivals()
             || (loop.nanoTime() - lastStartNanos >= CONFIRMATION_DELAY.toNanos()
@@ -131,6 +136,7 @@ final class Sequencer {
     links.takeSegments(round);
     admission.takeRequests(round);
     revocations.startRound(verifier);
+    orders.startRound(verifier);
   }
 
   /** Takes the round's last inputs. */
@@ -160,9 +166,11 @@ final class Sequencer {
     long time = clock.getTime();
     List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);
     List<Revocation> accepted = revocations.finishRound(time);
+    List<GrantOrder> grantOrders = orders.finishRound();
 
     if (requests.isEmpty()
         && accepted.isEmpty()
+&& grantOrders.isEmpty()
         && verified.arrivals.isEmpty()
         && verified.confirmations.isEmpty()
         && !ledger.hasInput()) {
@@ -186,8 +194,7 @@ final class Sequencer {
             verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests),
-            accepted,
-            List.of());
+            accepted, grantOrders);
     return addProposal(batch, requests);
   }
 

@@ -1,5 +1,7 @@
 package io.nereid.zone.leader;
 
+import io.nereid.protocol.api.Permissions;
+import java.util.function.Supplier;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.core.Genesis;
@@ -25,6 +27,7 @@ public record ZoneContext(
     ZoneMetrics metrics,
     Map<Integer, NodeId> peerLeaders,
     Clients clients,
+    Supplier<Permissions> permissions,
     RouteMonitor routes) {
   public int getZone() {
     return env.network().getLocalNode().zone();

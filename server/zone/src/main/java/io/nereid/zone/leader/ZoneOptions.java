@@ -12,11 +12,14 @@ import io.nereid.zone.state.ExecutionRules;
  *     entries, which bounds the replay of a rebuild
  * @param maxChannels from this channel count on, a payment opens another only from a rationed
  *     reserve
+ * @param maxGrants the grants that the channels share, beyond two each
  * @param maxRules the newest rules that it offers to its peers. Older ones stand for an earlier
  *     release in the simulation
  */
 public record ZoneOptions(
-    SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
+    SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, int maxGrants, ExecutionRules maxRules) {
+  public static final int DEFAULT_MAX_GRANTS = 500_000;
+
   public static final ZoneOptions DEFAULT =
       new ZoneOptions(SnapshotPolicy.DEFAULT, 2_000_000, 1_000_000);
 
@@ -26,10 +29,19 @@ public record ZoneOptions(
   public ZoneOptions {
     Ranges.requirePositive("entries_per_upload", entriesPerUpload);
     Ranges.require("max_channels", maxChannels, 1, 100_000_000);
+    Ranges.require("max_grants", maxGrants, 0, 100_000_000);
+  }
+
+  public ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
+    this(snapshots, entriesPerUpload, maxChannels, DEFAULT_MAX_GRANTS, maxRules);
   }
 
   public ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
     this(snapshots, entriesPerUpload, maxChannels, ExecutionRules.LATEST);
+  }
+
+  public ZoneOptions withMaxGrants(int count) {
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, count, maxRules);
   }
 
   /** Returns the smallest heap limit that is safe with {@code maxChannels}. */

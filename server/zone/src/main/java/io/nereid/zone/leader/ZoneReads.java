@@ -1,6 +1,7 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.ChainName;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
@@ -156,6 +157,10 @@ public final class ZoneReads {
                 loop.compute(
                     () -> SignedSearch.sign(networkId, read.query(), page, generation, key),
                     tracked::succeed)));
+  }
+
+  public void listGrants(Address channel, Reply<GrantList> reply) {
+    barrier.addRead(() -> state.getGrants(channel.key()).toList(createView(channel).zoneTime()), replies.track(reply)::succeed);
   }
 
   public void readTitleProof(Address channel, Reply<TitleProof> reply) {

@@ -1,5 +1,7 @@
 package io.nereid.zone.replica;
 
+import io.nereid.protocol.api.Permissions;
+import java.util.function.Supplier;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.JournalBackfill;
 import io.nereid.peer.watchtower.ReleaseJournal;
@@ -40,6 +42,7 @@ public record GroupContext(
       Topology topology,
       ZoneOptions options,
       ZoneKeys keys,
+      Supplier<Permissions> permissions,
       ServerLatency server,
       Clients clients) {
     List<Integer> zones = topology.getGroup(env.network().getLocalNode().zone());
@@ -64,6 +67,7 @@ public record GroupContext(
               new ZoneMetrics(zoneEnv.metrics()),
               peerLeaders,
               clients,
+              permissions,
               routes));
     }
     Map<Integer, WatchtowerClient> watchtowers = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.nereid.zone.state;
 
+import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.grant.ActiveGrant;
@@ -60,6 +61,12 @@ public record ChannelGrants(
       }
     }
     return total;
+  }
+
+  /** Returns what a reader sees at {@code time}. */
+  public GrantList toList(long time) {
+    return new GrantList(lastNumber + 1, withoutExpired(time).grants.stream().map(it -> it.advanceTo(time)).toList(),
+        policy == null ? null : policy.advanceTo(time), time);
   }
 
   boolean isFrozen() {
@@ -131,7 +138,7 @@ public record ChannelGrants(
     return withoutGrants(grant -> grant.terms().kind() != Grant.Kind.DEVICE);
   }
 
-  public ChannelGrants withoutExpired(long time) {
+  ChannelGrants withoutExpired(long time) {
     return withoutGrants(grant -> grant.terms().expiresAt() < time);
   }
 

@@ -134,7 +134,7 @@ final class GrantRules {
     }
     if (!isAuthorized(terms.signer(), grant)) {
       return reject(
-          ErrorCode.UNAUTHORIZED, "signer %s cannot end grant %s", terms.signer(), terms.grantId());
+          "signer %s cannot end grant %s", terms.signer(), terms.grantId());
     }
     long priorNumber = grant == null ? row.lastNumber() : grant.terms().number() - 1;
     if (terms.number() != priorNumber + 1) {

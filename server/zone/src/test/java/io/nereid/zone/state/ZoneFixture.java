@@ -121,6 +121,10 @@ final class ZoneFixture {
     return decision;
   }
 
+  OrderDecision submitOrder(GrantOrder order) {
+    return execute(null, null, List.of(), List.of(), List.of(order)).orderResults().getFirst().decision();
+  }
+
   void deliver(DebitSegment... segments) {
     execute(null, null, List.of(segments), List.of());
   }
@@ -134,6 +138,11 @@ final class ZoneFixture {
       Batch.LedgerUpdate update,
       List<DebitSegment> arrivals,
       List<Submission> submissions) {
+    return execute(header, update, arrivals, submissions, List.of());
+  }
+
+  private ZoneStateMachine.Result execute(SignedLedgerHeader header, Batch.LedgerUpdate update, List<DebitSegment> arrivals,
+      List<Submission> submissions, List<GrantOrder> orders) {
     ZoneStateMachine.Result result =
         machine.execute(
             new Batch(
@@ -148,9 +157,7 @@ final class ZoneFixture {
                 arrivals,
                 List.of(),
                 submissions,
-                List.of(),
-                List.of(),
-                List.of()));
+                List.of(), List.of(), orders));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));
     return result;
   }

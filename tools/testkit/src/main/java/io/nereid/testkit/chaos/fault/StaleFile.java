@@ -37,7 +37,7 @@ public final class StaleFile implements Scenario {
    * Small enough that every kind of file exists, in several versions, after a few seconds of load.
    */
   private static final ZoneSettings ZONE_SETTINGS =
-      new ZoneSettings(new SnapshotPolicy(200, 64 << 10), 200L, null);
+      new ZoneSettings(new SnapshotPolicy(200, 64 << 10), 200L, null, null);
 
   private static final StoreSettings STORE_SETTINGS =
       new StoreSettings(500, null, 64L << 10, 128 << 10, 2, 1L << 20);

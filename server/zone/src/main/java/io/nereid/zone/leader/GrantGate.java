@@ -1,0 +1,79 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.api.ApiError;
+import io.nereid.zone.state.ChannelGrants;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.grant.GrantChain;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.zone.state.ZoneState;
+
+/**
+ * Keeps the transfers of absent grants out of the log, and the channel's history out of a grantee's
+ * answers. Owned by the event loop.
+ */
+record GrantGate(ZoneState state, ReleaseQueue releases) {
+  /** Returns why no state could make the version 2 {@code transfer} valid. */
+  static @Nullable ApiError findError(SignedTransfer transfer) {
+    if (transfer.terms().split() != null || transfer.hasPayeeSigner()) {
+      return ApiError.of(ErrorCode.NOT_ENABLED, "this release signs no split, and no transfer under a mandate or a hold");
+    }
+    try {
+      transfer.requireConsistent();
+      return null;
+    } catch (VerificationException e) {
+      return ApiError.of(ErrorCode.MALFORMED, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Fails {@code request}, whose sequence is not taken, unless it needs no grant or that is logged. */
+  boolean tryReject(Request request) {
+    GrantChain grants = request.submission.transfer().grants();
+    if (grants == null) {
+      return false;
+    }
+    ChannelGrants.Status status = getStatus(request.submission.transfer(), grants);
+    if (status == ChannelGrants.Status.NOT_LOGGED) {
+      request.fail(ApiError.of(ErrorCode.UNKNOWN_GRANT, "the zone has not logged grant " + request.terms().grantId()));
+    } else if (status == ChannelGrants.Status.ENDED) {
+      // The answer is final, and a rebuild could still undo an end that is not released.
+      releases.runWhenReleased(() -> request.fail(createEndedError(request.terms())));
+    }
+    return status != ChannelGrants.Status.LOGGED;
+  }
+
+  /**
+   * Replaces a conflict by an error. With the winner, a revoked device could read the whole chain;
+   * under an ended grant, the error does not even show whether the sequence is taken.
+   */
+  Reply<Outcome> hideWinner(SignedTransfer transfer, Reply<Outcome> reply) {
+    GrantChain grants = transfer.grants();
+    if (grants == null) {
+      return reply;
+    }
+    return reply.continueWith(
+        outcome -> {
+          if (!(outcome instanceof Outcome.Conflict)) {
+            reply.succeed(outcome);
+          } else if (getStatus(transfer, grants) == ChannelGrants.Status.LOGGED) {
+            reply.fail(ApiError.of(ErrorCode.SEQUENCE_TAKEN, "another transfer has sequence " + transfer.terms().sequence()));
+          } else {
+            reply.fail(createEndedError(transfer.terms()));
+          }
+        });
+  }
+
+  private ChannelGrants.Status getStatus(SignedTransfer transfer, GrantChain grants) {
+    return state.getGrants(transfer.terms().sender().key())
+        .getStatus(Objects.requireNonNull(transfer.terms().grantId()), grants.terms().number());
+  }
+
+  private static ApiError createEndedError(Transfer terms) {
+    return ApiError.of(ErrorCode.GRANT_ENDED, "grant " + terms.grantId() + " has ended");
+  }
+}

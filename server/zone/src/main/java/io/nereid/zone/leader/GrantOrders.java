@@ -1,0 +1,231 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ApiException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import io.nereid.crypto.Ed25519;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.zone.state.ExecutionRules;
+import io.nereid.protocol.grant.Grant;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.zone.state.GrantOrder;
+import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.evidence.Inclusion;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.nereid.protocol.codec.MalformedException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.nereid.zone.state.OrderDecision;
+import io.nereid.zone.state.OrderResult;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.zone.state.ZoneState;
+
+/**
+ * Takes the orders that change grants and policies from their requests to a released block. Even a
+ * rejection goes through the log, so that no deposed leader decides one. Owned by the event loop.
+ */
+public final class GrantOrders {
+  private static final int MAX_QUEUE_LENGTH = 1_024;
+
+  /** From each queue. An order has less than 1 KiB. */
+  private static final int MAX_PER_ROUND = 64;
+
+  /** {@code reply} gets the inclusion of the order's entry, if it has one. */
+  private record Request(GrantOrder order, Reply<Optional<Inclusion>> reply) {}
+
+  private final ZoneContext context;
+  private final ZoneState state;
+  private final OpenReplies replies;
+  private final RevokedDelegates revoked;
+  private final Runnable onInput;
+
+  /** Revocations have their own queue, so that no flood of grants refuses one. */
+  private final Deque<Request> revocations = new ArrayDeque<>();
+
+  private final Deque<Request> others = new ArrayDeque<>();
+  private final Map<Request, Verifier.Check> roundChecks = new LinkedHashMap<>();
+
+  /** The verified devices whose keys are not revoked. */
+  private final Deque<Request> checkedDevices = new ArrayDeque<>();
+
+  /** The orders in batches that are not released yet, oldest first. */
+  private final Deque<Request> proposed = new ArrayDeque<>();
+
+  private int keyLookupCount;
+
+  GrantOrders(ZoneContext context, ZoneState state, OpenReplies replies, RevokedDelegates revoked, Runnable onInput) {
+    this.context = context;
+    this.state = state;
+    this.replies = replies;
+    this.revoked = revoked;
+    this.onInput = onInput;
+  }
+
+  public void logGrant(GrantChain grants, Reply<GrantEvidence> reply) {
+    requireEnabled();
+    try {
+      grants.requireConsistent();
+    } catch (VerificationException e) {
+      throw new MalformedException(String.valueOf(e.getMessage()));
+    }
+    Grant.Terms terms = grants.terms();
+    if (terms.kind() != Grant.Kind.DEVICE) {
+      throw new ApiException(ErrorCode.NOT_ENABLED, "kind is " + terms.kind() + ", and this release logs only devices");
+    }
+    if (!Ed25519.isWellFormedPublicKey(terms.grantee().toBytes())) {
+      throw new MalformedException("grantee " + terms.grantee() + " can never sign");
+    }
+    enqueue(others, new GrantOrder.Register(grants, context.options().maxGrants()),
+        reply.continueWith(inclusion -> reply.succeed(new GrantEvidence(grants, inclusion.orElseThrow()))));
+  }
+
+  public void revokeGrant(GrantRevocation revocation, Reply<GrantRevocation> reply) {
+    enqueue(revocations, new GrantOrder.Revoke(revocation), reply.continueWith(_ -> reply.succeed(revocation)));
+  }
+
+  public void setPolicy(PolicyOrder order, Reply<PolicyOrder> reply) {
+    requireEnabled();
+    context.permissions().get().requireRole(order.terms().signer(), Permissions.Role.COMPLIANCE);
+    enqueue(others, new GrantOrder.SetPolicy(order), reply.continueWith(_ -> reply.succeed(order)));
+  }
+
+  boolean hasInput() {
+    return !revocations.isEmpty() || !others.isEmpty() || !checkedDevices.isEmpty();
+  }
+
+  /** It may run several times in a round. */
+  void startRound(Verifier verifier) {
+    takeRequests(revocations, 2 * MAX_PER_ROUND, verifier);
+    takeRequests(others, MAX_PER_ROUND, verifier);
+  }
+
+  /** Returns the orders that the round's batch must hold. */
+  List<GrantOrder> finishRound() {
+    if (roundChecks.isEmpty() && checkedDevices.isEmpty()) {
+      return List.of();
+    }
+    List<Request> accepted = new ArrayList<>();
+    roundChecks.forEach(
+        (request, check) -> {
+          if (admitRequest(request, check.isValid())) {
+            accepted.add(request);
+          }
+        });
+    roundChecks.clear();
+    while (!checkedDevices.isEmpty() && accepted.size() < 2 * MAX_PER_ROUND) {
+      accepted.add(checkedDevices.remove());
+    }
+    proposed.addAll(accepted);
+    return accepted.stream().map(Request::order).toList();
+  }
+
+  /** Completes the oldest proposed orders. {@code block} is their batch's last, and is released. */
+  void onReleased(List<OrderResult> results, @Nullable ProvenBlock block) {
+    for (OrderResult result : results) {
+      Reply<Optional<Inclusion>> reply = proposed.remove().reply;
+      switch (result.decision()) {
+        case OrderDecision.Logged(Entry entry) -> {
+          if (entry instanceof Entry.GrantRevoked revocation && revocation.device() != null) {
+            revoked.onRevoked(Objects.requireNonNull(revocation.toRevocationTerms()));
+          }
+          reply.succeed(Optional.of(Objects.requireNonNull(block).getInclusion(result.entryIndex())));
+        }
+        case OrderDecision.Redundant _ -> reply.succeed(Optional.empty());
+        case OrderDecision.Rejected(ApiError error) -> reply.fail(error);
+      }
+    }
+  }
+
+  private void requireEnabled() {
+    if (!context.permissions().get().grantsEnabled()) {
+      throw new ApiException(ErrorCode.NOT_ENABLED, "the operator has not run 'nereid operator enable-grants' on this network");
+    }
+  }
+
+  private void enqueue(Deque<Request> queue, GrantOrder order, Reply<Optional<Inclusion>> reply) {
+    if (!order.getNetworkId().equals(state.getNetworkId())) {
+      reply.fail(ApiError.of(ErrorCode.WRONG_NETWORK, "network_id is " + order.getNetworkId() + ", expected " + state.getNetworkId()));
+    } else if (!state.getRules().isAtLeast(ExecutionRules.V4)) {
+      reply.fail(ApiError.ofRetryable(ErrorCode.UNAVAILABLE,
+          "the zone's rules_version is " + state.getRules().getVersion() + ", expected 4 or more", 1_000));
+    } else if (queue.size() >= MAX_QUEUE_LENGTH) {
+      failOverloaded(reply);
+    } else {
+      queue.add(new Request(order, replies.track(reply)));
+      onInput.run();
+    }
+  }
+
+  private void takeRequests(Deque<Request> queue, int maxCheckCount, Verifier verifier) {
+    while (!queue.isEmpty() && roundChecks.size() < maxCheckCount) {
+      Request request = queue.remove();
+      roundChecks.put(request, verifier.addCheck(1, request.order::addTo));
+    }
+  }
+
+  /** Returns false after it has answered {@code request}, or started the lookup of its key. */
+  private boolean admitRequest(Request request, boolean isSigned) {
+    Address channel = request.order.getChannel();
+    if (!isSigned) {
+      request.reply.fail(ApiError.of(ErrorCode.BAD_SIGNATURE, "a signature of the order for " + channel + " is invalid"));
+    } else if (request.order instanceof GrantOrder.SetPolicy) {
+      return true;
+    } else if (state.findChannel(channel.key()) == null) {
+      // Anyone can sign for a channel that has not opened, so this must not cost a log entry.
+      request.reply.fail(ApiError.of(ErrorCode.UNKNOWN_CHANNEL, "channel " + channel + " has received no deposit or payment"));
+    } else if (request.order instanceof GrantOrder.Register(GrantChain grants, _)
+        && grants.terms().kind() == Grant.Kind.DEVICE
+        && grants.terms().number() > state.getGrants(channel.key()).lastNumber()) {
+      checkDeviceKey(request, grants.terms());
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  /** A revoked key may be on a stolen device, and can never read the channel again. */
+  private void checkDeviceKey(Request request, Grant.Terms terms) {
+    if (keyLookupCount + checkedDevices.size() >= MAX_QUEUE_LENGTH) {
+      failOverloaded(request.reply);
+      return;
+    }
+    keyLookupCount++;
+    revoked.readRevocation(
+        new Revocation.Terms(terms.networkId(), terms.channel(), terms.grantee()),
+        new Reply<>() {
+          @Override
+          public void succeed(Boolean isRevoked) {
+            if (isRevoked) {
+              fail(ApiError.of(ErrorCode.ORDER_REJECTED, "the owner has revoked the key " + terms.grantee() + "; give the device a new one"));
+              return;
+            }
+            keyLookupCount--;
+            checkedDevices.add(request);
+            onInput.run();
+          }
+
+          @Override
+          public void fail(ApiError error) {
+            keyLookupCount--;
+            request.reply.fail(error);
+          }
+        });
+  }
+
+  private static void failOverloaded(Reply<?> reply) {
+    reply.fail(ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many orders for grants are in progress", 100));
+  }
+}
