@@ -48,6 +48,7 @@ final class History {
   final long[] releasedHeights;
   final TimelyResolution resolution = new TimelyResolution(this);
   final Conservation conservation = new Conservation(this);
+  final GrantLimits grantLimits = new GrantLimits(this);
   final FaultWindow anyFault;
 
   /** Faults of the ledger, the watchtowers or the network, which an audit needs. */
@@ -85,6 +86,7 @@ final class History {
             new AbandonedNeverApplied(this),
             new KnownErrorHasNoEffect(this),
             resolution,
+            grantLimits,
             new ExactExits(this));
   }
 

@@ -1,5 +1,6 @@
 package io.nereid.testkit.check;
 
+import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
@@ -215,6 +216,16 @@ public final class HistoryChecker {
         history.addCredit(credit);
       }
     }
+  }
+
+  /** Records a view of a channel that was requested after the revocation of its grant returned. */
+  public synchronized void recordGrantEnd(Hash grantId, ChannelView view) {
+    history.grantLimits.recordEnd(grantId, view.sequence());
+  }
+
+  /** Likewise for a policy with {@code limits}, which no later order changes. */
+  public synchronized void recordPolicyLimits(Limits limits, ChannelView view) {
+    history.grantLimits.recordPolicy(view.channel(), limits, view.sequence());
   }
 
   /** Records, for P2 alone, a header that left a replica and may never be released. */

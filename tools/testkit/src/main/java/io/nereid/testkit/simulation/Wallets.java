@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.protocol.api.Permissions;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.protocol.core.Address;
@@ -30,6 +31,7 @@ final class Wallets {
   private final RunContext context;
   private final List<HonestWallet> honestWallets = new ArrayList<>();
   private final List<MaliciousWallet> maliciousWallets = new ArrayList<>();
+  private final List<GrantWorkload> grantWorkloads = new ArrayList<>();
   private final Map<Address, SigningKey> keys = new LinkedHashMap<>();
   private final Set<Integer> exitingZones = new HashSet<>();
 
@@ -46,6 +48,12 @@ final class Wallets {
             new HonestWallet(context, "wallet-" + zone + "-" + index, addOwner(zone, hasHomeZone)));
       }
       maliciousWallets.add(new MaliciousWallet(context, addOwner(zone, false), keys, traffic));
+    }
+    SigningKey serviceKey = SigningKey.generate(context.getRandom());
+    context.cluster().setPermissions(
+        new Permissions(true, Stream.of(Permissions.Role.values()).map(role -> new Permissions.ServiceKey(role.name(), role, serviceKey.getPublicKey())).toList()));
+    for (MaliciousWallet wallet : maliciousWallets) {
+      grantWorkloads.add(new GrantWorkload(context, wallet.getOwner(), listChannels(), serviceKey));
     }
   }
 
@@ -78,6 +86,7 @@ final class Wallets {
     int gapMillis = context.scenario().paymentGapMillis();
     context.repeatWhile(condition, gapMillis, this::runHonestStep);
     context.repeatWhile(condition, 2 * gapMillis, this::runAttack);
+    context.repeatWhile(condition, 2 * gapMillis, this::runGrantStep);
     if (context.scenario().hasExits()) {
       int zone = context.getRandom().nextInt(context.getZoneCount());
       scheduleExit(zone, exitPeriod, () -> fileStaleExit(zone));
@@ -145,6 +154,13 @@ final class Wallets {
     int zone = context.getRandom().nextInt(maliciousWallets.size());
     if (!isSuspended(zone)) {
       maliciousWallets.get(zone).runAttack();
+    }
+  }
+
+  private void runGrantStep() {
+    int zone = context.getRandom().nextInt(grantWorkloads.size());
+    if (!isSuspended(zone)) {
+      grantWorkloads.get(zone).runStep();
     }
   }
 

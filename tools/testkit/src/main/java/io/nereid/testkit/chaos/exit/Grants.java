@@ -1,0 +1,210 @@
+package io.nereid.testkit.chaos.exit;
+
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.api.ApiException;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.cluster.ClusterOptions;
+import java.util.concurrent.CompletableFuture;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.client.wallet.DeviceOptions;
+import java.time.Duration;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.api.ErrorCode;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import io.nereid.testkit.chaos.fault.Fault;
+import io.nereid.client.rpc.FeedCursor;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.grant.Limits;
+import java.util.List;
+import java.util.stream.LongStream;
+import io.nereid.testkit.chaos.fault.NetworkFaults;
+import io.nereid.runtime.net.NodeId;
+import java.nio.file.Path;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.testkit.chaos.fault.ProcessFaults;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.testkit.chaos.fault.Round;
+import io.nereid.testkit.chaos.Scenario;
+import java.security.SecureRandom;
+import io.nereid.client.rpc.ServiceClient;
+import io.nereid.protocol.core.SigningKey;
+import java.util.stream.Stream;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.client.Wallet;
+import io.nereid.client.WalletDirectory;
+
+/**
+ * In each round a phone and a thief's copy of it pay through one fault. The channel is then frozen,
+ * and the phone revoked. At the end the owner exits a frozen channel with a phone's evidence, and a
+ * reader of the feed has seen every debit once.
+ */
+final class Grants implements Scenario {
+  private static final long DEPOSIT = 1_000_000;
+  private static final long AMOUNT = 10;
+  private static final Limits LIMITS = new Limits(AMOUNT, 20 * AMOUNT, 1_000);
+  private static final Duration TIMEOUT = Waits.RECOVERY_TIMEOUT;
+  private static final List<Fault> FAULTS = List.of(ProcessFaults::killLeader, NetworkFaults::partitionNodes, ProcessFaults::loseWatchtower);
+
+  private final ExitOptions options;
+  private final SigningKey serviceKey = SigningKey.generate(new SecureRandom());
+
+  /** A device's wallet, and one that was opened from a copy of its key. */
+  private record Phone(PublicKey key, Hash grantId, Wallet wallet, Wallet copy) implements AutoCloseable {
+    @Override
+    public void close() {
+      try (copy) {
+        wallet.close();
+      }
+    }
+  }
+
+  Grants(ExitOptions options) {
+    this.options = options;
+  }
+
+  @Override
+  public boolean needsProxy(NodeId source, NodeId destination) {
+    return true;
+  }
+
+  @Override
+  public ClusterOptions configureCluster(ClusterOptions cluster, Path directory) {
+    return NetworkFaults.addWatchtowers(options.configureLedger(cluster, 200, 150));
+  }
+
+  @Override
+  public void run(ChaosRun run) {
+    run.waitUntilHealthy();
+    run.getCluster().getDeployment().changePermissions(
+        new Permissions(true, Stream.of(Permissions.Role.values()).map(role -> new Permissions.ServiceKey(role.name(), role, serviceKey.getPublicKey())).toList()));
+    ServiceClient service = run.getClients().call(network -> CompletableFuture.completedFuture(new ServiceClient(network, serviceKey)));
+    Address shop = run.getClients().addChannel(1, SigningKey.generate(run.getRandom()));
+    try (Wallet owner = Wallets.openNewWallet(run, 0)) {
+      Wallets.requireFinal("the deposit", owner.deposit(run.getCluster().getTreasuryKey(), DEPOSIT, "funds").status());
+      for (int round = 0; round < FAULTS.size() || !run.isDurationElapsed(); round++) {
+        try (Phone phone = addPhone(run, owner)) {
+          payThroughFault(run, phone, shop, new Round(run, 0, round / FAULTS.size(), true, run.getRandom()), FAULTS.get(round % FAULTS.size()));
+          checkFreeze(run, service, phone, shop);
+          checkRevocation(run, owner, phone, shop);
+        }
+      }
+      long debitCount = checkFeed(run, service, owner.getAddress());
+      run.recordMeasurement("device_payments", debitCount);
+      exitWithDeviceEvidence(run, service, owner, DEPOSIT - debitCount * AMOUNT);
+    }
+  }
+
+  private static Phone addPhone(ChaosRun run, Wallet owner) {
+    SigningKey key = SigningKey.generate(run.getRandom());
+    DeviceAuthorization authorization = owner.addDevice(key.getPublicKey(), new DeviceOptions(LIMITS, Duration.ofHours(1), "phone"));
+    // A wallet's directory is named after its key's own address, so the zones differ.
+    List<Wallet> wallets = new ArrayList<>();
+    for (int zone = 0; zone < 2; zone++) {
+      Path directory = Wallets.createWallet(run, zone, key);
+      new WalletDirectory(directory).installDevice(authorization);
+      wallets.add(Wallets.openWallet(directory));
+    }
+    return new Phone(key.getPublicKey(), authorization.grant().terms().computeId(), wallets.getFirst(), wallets.getLast());
+  }
+
+  /** Both wallets pay the same references, faster than the limit allows. */
+  private static void payThroughFault(ChaosRun run, Phone phone, Address shop, Round round, Fault fault) {
+    AtomicBoolean isHealed = new AtomicBoolean();
+    AtomicLong refusedCount = new AtomicLong();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Void>> payers = new ArrayList<>();
+      for (Wallet wallet : List.of(phone.wallet, phone.copy)) {
+        payers.add(CompletableFuture.runAsync(() -> {
+          for (int index = 0; !isHealed.get(); index++) {
+            if (wallet.pay(shop, AMOUNT, phone.grantId + "/" + index).reason() != null) {
+              refusedCount.incrementAndGet();
+              Waits.sleep(Duration.ofMillis(100));
+            }
+          }
+        }, threads));
+      }
+      try {
+        fault.inject(round);
+        run.waitUntilHealthy();
+      } finally {
+        isHealed.set(true);
+      }
+      payers.forEach(CompletableFuture::join);
+    }
+    run.recordMeasurement("device_refusals", refusedCount.get());
+  }
+
+  private static void checkFreeze(ChaosRun run, ServiceClient service, Phone phone, Address shop) {
+    Address channel = phone.wallet.getAddress();
+    run.getClients().call(_ -> service.setFrozen(channel, true, TIMEOUT));
+    PaymentResult result = phone.wallet.pay(shop, AMOUNT, phone.grantId + "/frozen");
+    run.require(result.reason() == AbandonReason.CHANNEL_FROZEN, "Freeze", "a frozen channel's payment ended with " + result);
+    run.getClients().call(_ -> service.setFrozen(channel, false, TIMEOUT));
+  }
+
+  private static void checkRevocation(ChaosRun run, Wallet owner, Phone phone, Address shop) {
+    owner.revokeDevice(phone.key);
+    run.getChecker().recordGrantEnd(phone.grantId, owner.await(core -> core.getReader().getView(TIMEOUT)));
+    run.require(isDenied(phone.copy::getBalance), "RevokedRead", "a revoked phone read the balance");
+    run.require(
+        isDenied(() -> {
+          if (phone.copy.pay(shop, AMOUNT, phone.grantId + "/revoked").status() == PaymentResult.Status.NOT_SENT) {
+            throw new ApiException(ErrorCode.UNAUTHORIZED, "the payment was not sent");
+          }
+        }), "RevokedPayment", "a revoked phone's payment got a verdict");
+  }
+
+  private static boolean isDenied(Runnable call) {
+    try {
+      call.run();
+      return false;
+    } catch (ApiException e) {
+      return e.getError().code() == ErrorCode.UNAUTHORIZED;
+    }
+  }
+
+  /** Returns the number of the channel's debits, which the feed must hold in order and once each. */
+  private static long checkFeed(ChaosRun run, ServiceClient service, Address channel) {
+    ChannelView view = run.getClients().call(network ->
+        network.createReader(ReadCredentials.ofOwner(0, run.getClients().getKey(channel))).getView(TIMEOUT));
+    List<Transfer> debits = new ArrayList<>();
+    for (FeedCursor cursor = FeedCursor.createInitial(0); cursor.height() < view.blockHeight(); ) {
+      FeedCursor start = cursor;
+      for (ProvenBlock block : run.getClients().call(_ -> service.readBlocks(start, TIMEOUT))) {
+        cursor = cursor.advanceTo(block.getHeader());
+        for (Entry entry : block.getBlock().entries()) {
+          if (entry instanceof Entry.Debit debit && debit.transfer().terms().sender().equals(channel)) {
+            debits.add(debit.transfer().terms());
+          }
+        }
+      }
+    }
+    run.require(debits.stream().map(Transfer::sequence).toList().equals(LongStream.rangeClosed(1, view.sequence()).boxed().toList()),
+        "Feed", "the feed has " + debits.size() + " debits, expected the states 1 to " + view.sequence());
+    run.require(debits.stream().map(Transfer::reference).distinct().count() == debits.size(), "PaidOnce", "a reference was paid twice");
+    return debits.size();
+  }
+
+  private static void exitWithDeviceEvidence(ChaosRun run, ServiceClient service, Wallet owner, long expected) {
+    LedgerTally ledger = new LedgerTally(run);
+    try (Phone phone = addPhone(run, owner)) {
+      run.getClients().call(_ -> service.setFrozen(owner.getAddress(), true, TIMEOUT));
+      phone.wallet.refreshEvidence();
+      owner.importEvidence(phone.wallet.exportEvidence());
+    }
+    owner.exit();
+    ledger.waitUntil("the exit", 0, _ -> ledger.getExits().size() == 1);
+    ledger.waitForPayouts();
+    run.recordMeasurement("exits_paid_exactly", WalletExit.countExact(run, owner, expected));
+  }
+}
