@@ -1,5 +1,6 @@
 package io.nereid.protocol;
 
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.api.FeedPage;
 import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.api.PolicyView;
@@ -175,6 +176,9 @@ class JsonSchemaTest {
             union.getAnnotation(JsonTypeInfo.class).property(),
             createObject("const", type.getAnnotation(JsonTypeName.class).value()));
       }
+    }
+    if (type == Entry.Checkpoint.class) {
+      optional.add("type"); // CheckpointEvidence omits it.
     }
     if (type == SignedTransfer.class) {
       properties.putAll(

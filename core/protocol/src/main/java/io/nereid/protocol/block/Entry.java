@@ -2,6 +2,7 @@ package io.nereid.protocol.block;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.OptBoolean;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.CreditState;
@@ -22,7 +23,7 @@ import io.nereid.protocol.merkle.SumNode;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a zone's state. Replaying a zone's entries in order reproduces its state. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", requireTypeIdForSubtypes = OptBoolean.FALSE)
 public sealed interface Entry {
   default Hash computeLeaf() {
     Codec<Entry> codec = Codec.of(Entry.class);

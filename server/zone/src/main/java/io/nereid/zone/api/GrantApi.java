@@ -1,5 +1,19 @@
 package io.nereid.zone.api;
 
+import io.nereid.protocol.core.Address;
+import java.util.function.BiConsumer;
+import io.nereid.peer.api.ChannelReads;
+import io.nereid.runtime.EventLoop;
+import io.nereid.protocol.api.GrantList;
+import io.nereid.peer.api.GrantOperations;
+import io.nereid.zone.leader.Leader;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.api.PolicyView;
+import io.nereid.peer.api.Relay;
+import io.nereid.peer.api.Reply;
+import io.nereid.peer.api.Service;
+import io.nereid.zone.leader.ZoneContext;
+
 /** One zone's operations on grants and policies. Owned by the client loop, like {@link ZoneApi}. */
 record GrantApi(ZoneContext context, EventLoop loop, Relay relay, LeaderCalls calls) {
   void addOperations(Service service, ChannelReads reads) {
