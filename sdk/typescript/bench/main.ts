@@ -1,7 +1,7 @@
 // Times the SDK against its own development cluster: npm run bench -- [HISTORY_LENGTH]
 import assert from 'node:assert/strict';
 import { join } from 'node:path';
-import { SigningKey } from '../src/index.js';
+import { type DeviceAuthorization, SigningKey } from '../src/index.js';
 import { FileStore, loadClient } from '../src/node/index.js';
 import { TestCluster } from '../test/support/test-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../test/support/test-wallets.js';
@@ -68,6 +68,23 @@ try {
   payer = await openPayer();
   await measure('1,000 concurrent payments with a reference, after a restart', 3, () =>
     runConcurrently(1000, () => pay(payee.address, true)),
+  );
+  const deviceKeys = Array.from({ length: 31 }, () => SigningKey.generate());
+  const devices: { key: SigningKey; device: DeviceAuthorization }[] = [];
+  await measure('add a device', deviceKeys.length, async () => {
+    const key = deviceKeys[devices.length] ?? assert.fail();
+    devices.push({ key, device: await payer.addDevice({ device: key.publicKey, periodLimit: 1000n }) });
+  });
+  const phone = await nereid.openWallet({
+    ...(devices[0] ?? assert.fail()),
+    store: await FileStore.open(join(cluster.directory, 'phone')),
+  });
+  await measure('1 payment of a device', 201, async () =>
+    assertStatus(await phone.pay({ recipient: payee.address, amount: 1n }), 'final'),
+  );
+  await phone.close();
+  await measure('revoke a device', deviceKeys.length, () =>
+    payer.revokeDevice((deviceKeys.pop() ?? assert.fail()).publicKey),
   );
   await measure('balance', 101, () => payer.getBalance());
   await measure('audit', 21, () => nereid.getAudit());

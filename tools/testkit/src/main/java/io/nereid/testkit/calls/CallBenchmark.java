@@ -56,6 +56,7 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
       SdkCalls sdk = new SdkCalls(fixture, timer);
       CliCalls cli = new CliCalls(fixture, timer, launcher);
       SupportCalls support = new SupportCalls(fixture, timer, cli);
+      GrantCalls grants = new GrantCalls(fixture, timer, cli);
       sdk.timeSpreadPage(sparse);
       http.timePayment(CallFixture.deriveAddress(CallFixture.ZONE, 0));
       Address remoteRecipient = CallFixture.deriveAddress(ZONE_COUNT - 1, 0);
@@ -66,6 +67,7 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
         cli.timePayouts(employers.get(i), rowCount);
         sdk.timePayment(employers.get(i), rowCount, remoteRecipient);
         cli.timePayment(employers.get(i), rowCount, remoteRecipient);
+        grants.timeDevices(employers.get(i), rowCount, remoteRecipient);
         http.timeReads(merchant);
         sdk.timeReads(merchant);
         cli.timeReads(merchant);
@@ -76,6 +78,8 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
         cli.timeWebhooks(merchant, rowCount / SIZE_RATIO, WEBHOOK_CONCURRENCY);
       }
       cli.timeWebhooks(small, small.creditCount() / SIZE_RATIO / SIZE_RATIO, 1);
+      http.timeGrants(small);
+      grants.timePolicyAndFeed(small.getAddress(), chainLength);
       http.timeAudit();
       sdk.timeAudit();
       cli.timeStartUpAndAudit();

@@ -1,5 +1,13 @@
 package io.nereid.testkit.calls;
 
+import java.time.Duration;
+import io.nereid.protocol.grant.Grant;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.api.GrantList;
+import io.nereid.protocol.grant.GrantRevocation;
+import java.util.function.IntFunction;
+import io.nereid.protocol.grant.Limits;
 import io.nereid.client.Signer;
 import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.api.ChannelEvidence;
@@ -43,22 +51,34 @@ final class HttpCalls implements AutoCloseable {
   /** Times a cross-zone payment, with its signing. */
   void timePayment(Address recipient) {
     Payer payer = fixture.payers.getLast();
-    URI url = URI.create(findLeaderUrl(payer.getAddress().zone()) + "/v1/transfers");
+    String url = findLeaderUrl(payer.getAddress().zone()) + "/v1/transfers";
     timeCall(
         "pay",
         0,
         SAMPLE_COUNT,
         index -> {
           Submission submission = payer.signPayment(new Payment(recipient, 1, "http-" + index));
-          HttpRequest.Builder request =
-              HttpRequest.newBuilder(url)
-                  .header("content-type", "application/json")
-                  .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(submission)));
-          Outcome outcome = fetchJson(request, Outcome.class);
+          Outcome outcome = fetchJson(createPost(url, submission), Outcome.class);
           if (!(outcome instanceof Outcome.Final)) {
             throw new VerificationException("the outcome is " + outcome + ", expected a receipt");
           }
         });
+  }
+
+  /** Logs, lists and revokes devices of {@code owner}, which has had no grant. */
+  void timeGrants(Account owner) {
+    Signer signer = owner.signer();
+    String leader = findLeaderUrl(CallFixture.ZONE);
+    long expiresAt = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
+    int count = GrantCalls.DEVICE_COUNT;
+    IntFunction<Grant.Terms> terms = index -> new Grant.Terms(signer.networkId(), signer.address(), index + 1L, Grant.Kind.DEVICE,
+        CallFixture.deriveAddress(CallFixture.ZONE, index).key(), null, null, expiresAt, 0, expiresAt, new Limits(1, 1, 0), "phone");
+    timeCall("add a device", 0, count,
+        index -> fetchJson(createPost(leader + "/v1/grants", new GrantChain(terms.apply(index).sign(signer.key()), null)), GrantEvidence.class));
+    HttpRequest.Builder list = authorizeRequests(owner).apply("/grants");
+    timeCall("list devices", 0, SAMPLE_COUNT, _ -> CallTimer.requireEqual("the grant count", fetchJson(list, GrantList.class).grants().size(), count));
+    timeCall("revoke a device", 0, count,
+        index -> fetchJson(createPost(leader + "/v1/grant-revocations", GrantRevocation.sign(terms.apply(index), signer.key())), GrantRevocation.class));
   }
 
   void timeAudit() {
@@ -143,6 +163,10 @@ final class HttpCalls implements AutoCloseable {
     String url = findLeaderUrl(signer.address().zone()) + "/v1/channels/" + signer.address();
     return suffix ->
         HttpRequest.newBuilder(URI.create(url + suffix)).header("authorization", token);
+  }
+
+  private static HttpRequest.Builder createPost(String url, Object body) {
+    return HttpRequest.newBuilder(URI.create(url)).header("content-type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(body)));
   }
 
   private String findLeaderUrl(int zone) {
