@@ -432,11 +432,7 @@ export class Wallet extends Channel {
   }
 
   #checkDeviceKey(device: Hex): Hex {
-    const key = checkField(
-      'device',
-      publicKeyCodec,
-      typeof device === 'string' ? device.toLowerCase() : device,
-    );
+    const key = checkField('device', publicKeyCodec, device).toLowerCase();
     if (key === this.#key.publicKey || !canSign(key))
       throw new InputError(`expected a valid key other than the owner's, got ${key}`, 'device');
     return key;

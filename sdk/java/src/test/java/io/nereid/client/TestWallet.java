@@ -1,5 +1,8 @@
 package io.nereid.client;
 
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.client.wallet.DeviceOptions;
+import io.nereid.runtime.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.rpc.NetworkClient;
@@ -34,6 +37,7 @@ public final class TestWallet implements Connection {
   private final SimulatedCluster cluster;
   private final int zone;
   private final SigningKey key;
+  private final DeviceAuthorization device;
   private final Host host;
   private final List<HttpRequest> requests = new ArrayList<>();
   private UnaryOperator<HttpRequest> rewriter = UnaryOperator.identity();
@@ -55,6 +59,11 @@ public final class TestWallet implements Connection {
   }
 
   private TestWallet(SimulatedCluster cluster, int zone, SigningKey key) {
+    this(cluster, zone, key, null);
+  }
+
+  private TestWallet(SimulatedCluster cluster, int zone, SigningKey key, DeviceAuthorization device) {
+    this.device = device;
     this.cluster = cluster;
     this.zone = zone;
     this.key = key;
@@ -72,9 +81,8 @@ public final class TestWallet implements Connection {
                               .send(url, rewriter.apply(request), timeout, listener),
                       cluster.getGenesis(),
                       cluster.getTopology());
-              wallet =
-                  new AsyncWallet(
-                      network, started.getDisk().openDirectory("store"), zone, key, SEGMENT_BYTES);
+              Disk store = started.getDisk().openDirectory("store");
+              wallet = device == null ? new AsyncWallet(network, store, zone, key, SEGMENT_BYTES) : new AsyncWallet(network, store, device, key);
             });
     simulation
         .getNetwork()
@@ -103,7 +111,13 @@ public final class TestWallet implements Connection {
 
   /** Returns a wallet that has this one's key and nothing else. */
   public TestWallet restoreFromKey() {
-    return new TestWallet(cluster, zone, key);
+    return new TestWallet(cluster, zone, key, device);
+  }
+
+  /** Returns the wallet of a new device of this one's channel. */
+  public TestWallet addDevice(DeviceOptions options) {
+    SigningKey deviceKey = SigningKey.generate(cluster.getSimulation().getRandom(), zone + 1);
+    return new TestWallet(cluster, zone, deviceKey, join(wallet.addDevice(deviceKey.getPublicKey(), options, TIMEOUT)));
   }
 
   public TestWallet restoreInZone(int otherZone) {
@@ -162,7 +176,7 @@ public final class TestWallet implements Connection {
   }
 
   public Signer getSigner() {
-    return new Signer(network.getNetworkId(), getAddress(), key);
+    return new Signer(network.getNetworkId(), getAddress(), key, device);
   }
 
   public ChannelViewer getViewer() {

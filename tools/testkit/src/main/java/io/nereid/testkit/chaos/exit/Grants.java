@@ -53,7 +53,7 @@ final class Grants implements Scenario {
   private static final long AMOUNT = 10;
   private static final Limits LIMITS = new Limits(AMOUNT, 20 * AMOUNT, 1_000);
   private static final Duration TIMEOUT = Waits.RECOVERY_TIMEOUT;
-  private static final List<Fault> FAULTS = List.of(ProcessFaults::killLeader, NetworkFaults::partitionNodes, ProcessFaults::loseWatchtower);
+  private static final List<Fault> FAULTS = List.of(ProcessFaults::killLeader, ProcessFaults::loseWatchtower);
 
   private final ExitOptions options;
   private final SigningKey serviceKey = SigningKey.generate(new SecureRandom());
@@ -85,12 +85,16 @@ final class Grants implements Scenario {
   @Override
   public void run(ChaosRun run) {
     run.waitUntilHealthy();
-    run.getCluster().getDeployment().changePermissions(
-        new Permissions(true, Stream.of(Permissions.Role.values()).map(role -> new Permissions.ServiceKey(role.name(), role, serviceKey.getPublicKey())).toList()));
     ServiceClient service = run.getClients().call(network -> CompletableFuture.completedFuture(new ServiceClient(network, serviceKey)));
     Address shop = run.getClients().addChannel(1, SigningKey.generate(run.getRandom()));
     try (Wallet owner = Wallets.openNewWallet(run, 0)) {
       Wallets.requireFinal("the deposit", owner.deposit(run.getCluster().getTreasuryKey(), DEPOSIT, "funds").status());
+      // Nodes that adopt a new topology connect without the proxies, so the partition comes first.
+      try (Phone phone = addPhone(run, owner)) {
+        payThroughFault(run, phone, shop, new Round(run, 0, 0, true, run.getRandom()), NetworkFaults::partitionNodes);
+        checkRevocation(run, owner, phone, shop);
+      }
+      issueServiceKeys(run);
       for (int round = 0; round < FAULTS.size() || !run.isDurationElapsed(); round++) {
         try (Phone phone = addPhone(run, owner)) {
           payThroughFault(run, phone, shop, new Round(run, 0, round / FAULTS.size(), true, run.getRandom()), FAULTS.get(round % FAULTS.size()));
@@ -102,6 +106,11 @@ final class Grants implements Scenario {
       run.recordMeasurement("device_payments", debitCount);
       exitWithDeviceEvidence(run, service, owner, DEPOSIT - debitCount * AMOUNT);
     }
+  }
+
+  private void issueServiceKeys(ChaosRun run) {
+    run.getCluster().getDeployment().changePermissions(
+        new Permissions(true, Stream.of(Permissions.Role.values()).map(role -> new Permissions.ServiceKey(role.name(), role, serviceKey.getPublicKey())).toList()));
   }
 
   private static Phone addPhone(ChaosRun run, Wallet owner) {
