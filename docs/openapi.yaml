@@ -35,6 +35,11 @@ info:
     | `overloaded` | 429 | no | The node shed the request |
     | `unavailable` | 503 | no | The node cannot answer now |
     | `transfer_refused` | 409 | yes | The zone refused this transfer; resubmit it for the evidence |
+    | `unknown_grant` | 404 | no | The zone has not logged the transfer's grant |
+    | `grant_ended` | 410 | yes | The grant was revoked or has expired, or another has its number |
+    | `sequence_taken` | 409 | yes | Another transfer has the sequence. A grantee gets this in place of `conflict` |
+    | `order_rejected` | 422 | no | A grant, its revocation or a policy order was not logged; the message says why |
+    | `not_enabled` | 403 | no | The operator has not enabled grants, or the zone does not execute this kind |
     | `claim_rejected` | 422 | for an `expiring` claim | The claim is invalid, or the contract rejects it in its current state |
 paths:
   /v1/transfers:
@@ -104,6 +109,100 @@ paths:
           description: Success
           content:
             application/json: { schema: { $ref: 'schemas.json#/Revocation' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/grants:
+    post:
+      operationId: logGrant
+      tags: [zone]
+      description: >-
+        Log a device's grant. The answer proves its inclusion in a released block. Repeating it is safe.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/GrantChain' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/GrantEvidence' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/grant-revocations:
+    post:
+      operationId: revokeGrant
+      tags: [zone]
+      description: >-
+        End a grant, and a device's reads. The answer repeats the request once its block is released. Repeating it is safe.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/GrantRevocation' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/GrantRevocation' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/policy-orders:
+    post:
+      operationId: setPolicy
+      tags: [zone]
+      description: >-
+        Replace a channel's policy, by a compliance key's order. The answer repeats the request once its block is released.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/PolicyOrder' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/PolicyOrder' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/grants:
+    get:
+      operationId: listGrants
+      tags: [zone]
+      description: >-
+        The channel's grants and policy, with their usage.
+      security: [{ readToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/GrantList' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/channels/{address}/policy:
+    get:
+      operationId: getPolicy
+      tags: [zone]
+      description: >-
+        The channel's policy, for a compliance key.
+      security: [{ serviceToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/address'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/PolicyView' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/zones/{zone}/blocks:
+    get:
+      operationId: readFeed
+      tags: [watchtower]
+      description: >-
+        Consecutive released blocks from the height `from`, for a feed key. The page is empty if this watchtower has none yet.
+      security: [{ serviceToken: [] }]
+      parameters:
+        - $ref: '#/components/parameters/zone'
+        - $ref: '#/components/parameters/from'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/FeedPage' } }
         default: { $ref: '#/components/responses/Error' }
   /v1/channels/batch:
     post:
@@ -631,6 +730,11 @@ components:
       in: header
       name: Authorization
       description: '`Nereid TOKEN`, as protocol.md specifies.'
+    serviceToken:
+      type: apiKey
+      in: header
+      name: Authorization
+      description: '`Nereid-Service TOKEN`, the byte 01 and a ServiceToken in hexadecimal. It expires within 10 minutes.'
   responses:
     Error:
       description: An error

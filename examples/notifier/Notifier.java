@@ -26,8 +26,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Follows every zone's feed, and writes one line for each payment to the outbox of its payee's zone.
- * A push service sends the lines that the zone's checkpoint covers.
+ * Follows every zone's feed, and writes one line for each payment to the outbox of its payee's
+ * zone. A push service sends the lines that the zone's checkpoint covers.
  *
  * <p>Usage: {@code Notifier CLIENT_JSON FEED_KEY_FILE OUTPUT_DIRECTORY}
  */

@@ -1,15 +1,17 @@
 package io.nereid.cli;
 
+import io.nereid.cluster.deploy.Deployment;
+import io.nereid.protocol.api.Permissions;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import io.nereid.cluster.deploy.Deployment;
-import java.util.Map;
 import picocli.CommandLine.Mixin;
-import io.nereid.protocol.api.Permissions;
 
 /** {@code nereid operator enable-grants}. */
-@Command(name = "enable-grants",
-    description = "Lets an upgraded network accept devices and policies, for good. Payees must upgrade their SDKs first.")
+@Command(
+    name = "enable-grants",
+    description =
+        "Lets an upgraded network accept devices and policies, for good. Payees must upgrade their SDKs first.")
 @SuppressWarnings("NullAway.Init")
 final class EnableGrantsCommand implements Callable<Integer> {
   @Mixin Output output;

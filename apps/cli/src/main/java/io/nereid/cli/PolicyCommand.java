@@ -1,31 +1,39 @@
 package io.nereid.cli;
 
-import io.nereid.protocol.grant.ActivePolicy;
-import io.nereid.protocol.core.Address;
-import io.nereid.client.Amounts;
-import java.util.concurrent.Callable;
-import io.nereid.runtime.config.ClientConfig;
-import picocli.CommandLine.Command;
-import java.util.concurrent.CompletableFuture;
-import io.nereid.client.Connection;
-import java.time.Duration;
-import io.nereid.runtime.config.KeyFiles;
-import io.nereid.protocol.grant.Limits;
 import io.nereid.cli.wallet.LimitsText;
-import picocli.CommandLine.Mixin;
+import io.nereid.client.Amounts;
+import io.nereid.client.Connection;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ServiceClient;
+import io.nereid.protocol.api.PolicyView;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.grant.ActivePolicy;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.config.KeyFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.nereid.protocol.api.PolicyView;
-import io.nereid.client.rpc.ServiceClient;
-import io.nereid.protocol.core.SigningKey;
 
 /** {@code nereid policy}. */
-@Command(name = "policy",
-    description = "Freezes or limits a channel's debits, with a compliance key. Its credits and its exit still work.",
-    subcommands = {PolicyCommand.Show.class, PolicyCommand.Freeze.class, PolicyCommand.Unfreeze.class, PolicyCommand.Limit.class, PolicyCommand.Unlimit.class})
+@Command(
+    name = "policy",
+    description =
+        "Freezes or limits a channel's debits, with a compliance key. Its credits and its exit still work.",
+    subcommands = {
+      PolicyCommand.Show.class,
+      PolicyCommand.Freeze.class,
+      PolicyCommand.Unfreeze.class,
+      PolicyCommand.Limit.class,
+      PolicyCommand.Unlimit.class
+    })
 final class PolicyCommand {
   /** Makes one change, and prints the policy that results. */
   @SuppressWarnings("NullAway.Init")
@@ -36,14 +44,19 @@ final class PolicyCommand {
     @Parameters(paramLabel = "ADDRESS", description = "The channel.")
     String address;
 
-    @Option(names = "--key", paramLabel = "FILE", required = true, defaultValue = "${env:NEREID_COMPLIANCE_KEY}",
+    @Option(
+        names = "--key",
+        paramLabel = "FILE",
+        required = true,
+        defaultValue = "${env:NEREID_COMPLIANCE_KEY}",
         description = "The file of 'operator issue-key'. Default: NEREID_COMPLIANCE_KEY.")
     Path keyFile;
 
     @Option(names = "--timeout", defaultValue = "30s", description = "Default: ${DEFAULT-VALUE}.")
     Duration timeout;
 
-    abstract CompletableFuture<?> changePolicy(ServiceClient client, Address channel, Amounts amounts);
+    abstract CompletableFuture<?> changePolicy(
+        ServiceClient client, Address channel, Amounts amounts);
 
     @Override
     public Integer call() {
@@ -68,7 +81,11 @@ final class PolicyCommand {
       }
       Limits limits = policy.terms().limits();
       return (policy.terms().frozen() ? "Frozen" : "Not frozen")
-          + (limits == null ? ", and no limits." : "; %s; %s spent in this period.".formatted(LimitsText.format(amounts, limits), amounts.format(policy.usage().spent())));
+          + (limits == null
+              ? ", and no limits."
+              : "; %s; %s spent in this period."
+                  .formatted(
+                      LimitsText.format(amounts, limits), amounts.format(policy.usage().spent())));
     }
   }
 
@@ -99,18 +116,30 @@ final class PolicyCommand {
   @Command(name = "limit", description = "Limits all of a channel's debits together.")
   @SuppressWarnings("NullAway.Init")
   static final class Limit extends Action {
-    @Option(names = "--payment-limit", paramLabel = "AMOUNT", description = "The largest debit. Default: the period's limit.")
+    @Option(
+        names = "--payment-limit",
+        paramLabel = "AMOUNT",
+        description = "The largest debit. Default: the period's limit.")
     @Nullable String paymentLimit;
 
-    @Option(names = "--period-limit", paramLabel = "AMOUNT", required = true, description = "The sum of the debits in one period.")
+    @Option(
+        names = "--period-limit",
+        paramLabel = "AMOUNT",
+        required = true,
+        description = "The sum of the debits in one period.")
     String periodLimit;
 
-    @Option(names = "--period", paramLabel = "DURATION", defaultValue = "1d", description = "Counted from the Unix epoch. Default: ${DEFAULT-VALUE}, a day in UTC.")
+    @Option(
+        names = "--period",
+        paramLabel = "DURATION",
+        defaultValue = "1d",
+        description = "Counted from the Unix epoch. Default: ${DEFAULT-VALUE}, a day in UTC.")
     Duration period;
 
     @Override
     CompletableFuture<?> changePolicy(ServiceClient client, Address channel, Amounts amounts) {
-      return client.setLimits(channel, LimitsText.parse(amounts, paymentLimit, periodLimit, period), timeout);
+      return client.setLimits(
+          channel, LimitsText.parse(amounts, paymentLimit, periodLimit, period), timeout);
     }
   }
 

@@ -1,28 +1,29 @@
 package io.nereid.cli;
 
-import io.nereid.protocol.core.Address;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nereid.client.Wallet;
+import io.nereid.client.wallet.PaymentResult;
 import io.nereid.cluster.ClusterOptions;
-import io.nereid.testkit.chaos.Directories;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.nereid.protocol.codec.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
 import io.nereid.cluster.LocalCluster;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Address;
+import io.nereid.testkit.chaos.Directories;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import io.nereid.client.wallet.PaymentResult;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.io.UncheckedIOException;
-import io.nereid.client.Wallet;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Devices, policies and the feed on real processes, with the commands of docs/grants.md. */
 @Timeout(300)
@@ -33,8 +34,14 @@ class GrantCommandsIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = LocalCluster.start(clusterDirectory,
-        ClusterOptions.ofZones(2).withServers(3, List.of()).withGateways(1).withBlockInterval(Duration.ofMillis(200)).withChallengeWindow(100));
+    cluster =
+        LocalCluster.start(
+            clusterDirectory,
+            ClusterOptions.ofZones(2)
+                .withServers(3, List.of())
+                .withGateways(1)
+                .withBlockInterval(Duration.ofMillis(200))
+                .withChallengeWindow(100));
   }
 
   @AfterAll
@@ -48,32 +55,60 @@ class GrantCommandsIT {
     runCommand(0, "wallet deposit -w @alice 100");
     runCommand(0, "wallet export -w @alice --phrase @phrase.txt");
     String phone = createWallet("phone", 1);
-    String add = "wallet device add -w @alice " + phone + " --label phone -o @device.json --period-limit 30 --payment-limit ";
+    String add =
+        "wallet device add -w @alice "
+            + phone
+            + " --label phone -o @device.json --period-limit 30 --payment-limit ";
     assertThat(readError(runCommand(1, add + "31"))).contains("--payment-limit is 31");
     assertThat(runCommand(0, add + "20")).isEqualTo(runCommand(0, add + "20"));
-    assertThat(readError(runCommand(1, "wallet device install -w @alice @device.json"))).contains("grantee is");
+    assertThat(readError(runCommand(1, "wallet device install -w @alice @device.json")))
+        .contains("grantee is");
     runCommand(0, "wallet device install -w @phone @device.json");
     Directories.deleteTree(directory.resolve("alice"));
 
-    try (MerchantFixture shop = new MerchantFixture(cluster, directory, "jdbc:sqlite:" + directory.resolve("shop.db"))) {
+    try (MerchantFixture shop =
+        new MerchantFixture(cluster, directory, "jdbc:sqlite:" + directory.resolve("shop.db"))) {
       shop.startServer(shop.wallet, shop.database);
       String uri = shop.createInvoice("order-1", 2_000).get("uri").asString();
-      assertThat(runCommand(0, "wallet pay -w @phone " + uri + " 20 --receipt @receipt.json").get("status").asString()).isEqualTo("final");
-      MerchantFixture.waitUntil(() -> MerchantServerIT.joinFields(shop.get("/v1/invoices?reference=order-1"), "/status"), "paid"::equals);
-      assertThat(runCommand(1, "wallet pay -w @phone " + shop.signer.address() + " 10.01").get("reason").asString()).isEqualTo("grant_limit");
+      assertThat(
+              runCommand(0, "wallet pay -w @phone " + uri + " 20 --receipt @receipt.json")
+                  .get("status")
+                  .asString())
+          .isEqualTo("final");
+      MerchantFixture.waitUntil(
+          () -> MerchantServerIT.joinFields(shop.get("/v1/invoices?reference=order-1"), "/status"),
+          "paid"::equals);
+      assertThat(
+              runCommand(1, "wallet pay -w @phone " + shop.signer.address() + " 10.01")
+                  .get("reason")
+                  .asString())
+          .isEqualTo("grant_limit");
     }
     runCommand(0, "receipt verify @receipt.json --genesis " + cluster.getManifest().genesis());
-    assertThat(runCommand(0, "wallet address -w @phone").get("address").asString()).isEqualTo(alice);
-    assertThat(runCommand(0, "wallet balance -w @phone").get("decimal_balance").asString()).isEqualTo("80.00");
-    for (String command : List.of("exit --yes", "invoice 1 -r a", "export --phrase @stolen.txt", "revoke " + alice, "device add " + phone + " --period-limit 9 -o @more.json")) {
-      assertThat(readError(runCommand(1, "wallet " + command + " -w @phone"))).as(command).containsAnyOf("needs the owner's key", "own key");
+    assertThat(runCommand(0, "wallet address -w @phone").get("address").asString())
+        .isEqualTo(alice);
+    assertThat(runCommand(0, "wallet balance -w @phone").get("decimal_balance").asString())
+        .isEqualTo("80.00");
+    for (String command :
+        List.of(
+            "exit --yes",
+            "invoice 1 -r a",
+            "export --phrase @stolen.txt",
+            "revoke " + alice,
+            "device add " + phone + " --period-limit 9 -o @more.json")) {
+      assertThat(readError(runCommand(1, "wallet " + command + " -w @phone")))
+          .as(command)
+          .containsAnyOf("needs the owner's key", "own key");
     }
 
-    runCommand(0, "wallet restore -w @restored --key @phrase.txt --cluster " + cluster.getManifestFile());
-    String key = runCommand(0, "wallet device list -w @restored").at("/grants/0/terms/grantee").asString();
+    runCommand(
+        0, "wallet restore -w @restored --key @phrase.txt --cluster " + cluster.getManifestFile());
+    String key =
+        runCommand(0, "wallet device list -w @restored").at("/grants/0/terms/grantee").asString();
     runCommand(0, "wallet device revoke -w @restored " + key);
 
-    assertThat(readError(runCommand(6, "wallet pay -w @phone " + phone + " 1"))).contains("has revoked");
+    assertThat(readError(runCommand(6, "wallet pay -w @phone " + phone + " 1")))
+        .contains("has revoked");
     assertThat(readError(runCommand(1, "wallet history -w @phone"))).contains("has revoked");
     assertThat(runCommand(0, "wallet device list -w @restored").get("grants")).isEmpty();
   }
@@ -88,20 +123,27 @@ class GrantCommandsIT {
 
     runCommand(0, "policy freeze" + options);
     runCommand(0, "wallet deposit -w @suspect 100");
-    assertThat(runCommand(1, "wallet pay -w @suspect " + payee + " 1").get("reason").asString()).isEqualTo("channel_frozen");
+    assertThat(runCommand(1, "wallet pay -w @suspect " + payee + " 1").get("reason").asString())
+        .isEqualTo("channel_frozen");
     runCommand(0, "policy limit --period-limit 5 --period 3650d" + options);
     runCommand(0, "policy unfreeze" + options);
     runCommand(0, "wallet pay -w @suspect " + payee + " 5");
-    assertThat(runCommand(1, "wallet pay -w @suspect " + payee + " 0.01").get("reason").asString()).isEqualTo("policy_limit");
-    assertThat(runCommand(0, "policy show" + options).at("/policy/usage/spent").asString()).isEqualTo("500");
+    assertThat(runCommand(1, "wallet pay -w @suspect " + payee + " 0.01").get("reason").asString())
+        .isEqualTo("policy_limit");
+    assertThat(runCommand(0, "policy show" + options).at("/policy/usage/spent").asString())
+        .isEqualTo("500");
 
     runCommand(0, "operator revoke-key aml" + network);
-    assertThat(readError(runCommand(1, "policy unlimit" + options))).contains("lists no compliance key");
+    assertThat(readError(runCommand(1, "policy unlimit" + options)))
+        .contains("lists no compliance key");
   }
 
   @Test
   void exampleNotifiesEachPaymentOnceAcrossKills() throws Exception {
-    runCommand(0, "operator issue-key push --role feed --key @feed.key --cluster " + cluster.getManifestFile());
+    runCommand(
+        0,
+        "operator issue-key push --role feed --key @feed.key --cluster "
+            + cluster.getManifestFile());
     createWallet("payer", 0);
     runCommand(0, "wallet deposit -w @payer 100");
     Address payee = Address.parse(createWallet("notified", 1));
@@ -109,19 +151,33 @@ class GrantCommandsIT {
     try (Wallet payer = Wallet.open(directory.resolve("payer"), () -> null)) {
       for (int round = 0; round < 3; round++) {
         Process notifier =
-            new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp", System.getProperty("java.class.path"),
-                    "../../examples/notifier/Notifier.java", cluster.getManifest().client().toString(), directory.resolve("feed.key").toString(), directory.resolve("outbox").toString())
-                .redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("notifier.log").toFile())).start();
+            new ProcessBuilder(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    "../../examples/notifier/Notifier.java",
+                    cluster.getManifest().client().toString(),
+                    directory.resolve("feed.key").toString(),
+                    directory.resolve("outbox").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(
+                    ProcessBuilder.Redirect.appendTo(directory.resolve("notifier.log").toFile()))
+                .start();
         try {
           int priorCount = expected.size();
           // The kill follows the first new notification, while further payments are in flight.
           do {
-            assertThat(notifier.isAlive()).as(Files.readString(directory.resolve("notifier.log"))).isTrue();
+            assertThat(notifier.isAlive())
+                .as(Files.readString(directory.resolve("notifier.log")))
+                .isTrue();
             expected.add("order-" + expected.size());
-            assertThat(payer.pay(payee, 1, expected.getLast()).status()).isEqualTo(PaymentResult.Status.FINAL);
+            assertThat(payer.pay(payee, 1, expected.getLast()).status())
+                .isEqualTo(PaymentResult.Status.FINAL);
           } while (listNotifiedReferences(payee).size() <= priorCount);
           if (round == 2) {
-            MerchantFixture.waitUntil(() -> listNotifiedReferences(payee), references -> references.size() >= expected.size());
+            MerchantFixture.waitUntil(
+                () -> listNotifiedReferences(payee),
+                references -> references.size() >= expected.size());
           }
         } finally {
           notifier.destroyForcibly().waitFor();
@@ -133,7 +189,10 @@ class GrantCommandsIT {
 
   private List<String> listNotifiedReferences(Address payee) {
     try (Stream<String> lines = Files.lines(directory.resolve("outbox/zone-1.jsonl"))) {
-      return lines.filter(line -> line.contains(payee.toString()) && line.endsWith("}")).map(line -> Json.MAPPER.readTree(line).get("reference").asString()).toList();
+      return lines
+          .filter(line -> line.contains(payee.toString()) && line.endsWith("}"))
+          .map(line -> Json.MAPPER.readTree(line).get("reference").asString())
+          .toList();
     } catch (NoSuchFileException e) {
       return List.of();
     } catch (IOException e) {
@@ -142,17 +201,36 @@ class GrantCommandsIT {
   }
 
   private String createWallet(String name, int zone) {
-    return runCommand(0, "wallet create -w @" + name + " --zone " + zone + " --cluster " + cluster.getManifestFile()).get("address").asString();
+    return runCommand(
+            0,
+            "wallet create -w @"
+                + name
+                + " --zone "
+                + zone
+                + " --cluster "
+                + cluster.getManifestFile())
+        .get("address")
+        .asString();
   }
 
   private static String readError(JsonNode result) {
     return result.at("/error/message").asString();
   }
 
-  /** Splits {@code commandLine} at spaces. An argument {@code @NAME} is a path in the test's directory. */
+  /**
+   * Splits {@code commandLine} at spaces. An argument {@code @NAME} is a path in the test's
+   * directory.
+   */
   private JsonNode runCommand(int expectedExitCode, String commandLine) {
-    CommandResult result = CommandResult.runCommand(
-        Stream.of((commandLine + " --json").split(" ")).map(word -> word.startsWith("@") ? directory.resolve(word.substring(1)).toString() : word).toArray(String[]::new));
+    CommandResult result =
+        CommandResult.runCommand(
+            Stream.of((commandLine + " --json").split(" "))
+                .map(
+                    word ->
+                        word.startsWith("@")
+                            ? directory.resolve(word.substring(1)).toString()
+                            : word)
+                .toArray(String[]::new));
     assertThat(result.err()).doesNotContain("\tat ");
     return result.readJson(expectedExitCode);
   }

@@ -1,8 +1,5 @@
 package io.nereid.protocol;
 
-import io.nereid.protocol.api.PolicyView;
-import io.nereid.protocol.api.ServiceToken;
-import io.nereid.protocol.api.GrantList;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.nereid.protocol.api.BatchFormat;
@@ -10,8 +7,11 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.api.Submission;

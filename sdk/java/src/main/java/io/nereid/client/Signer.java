@@ -1,7 +1,5 @@
 package io.nereid.client;
 
-import io.nereid.protocol.grant.DeviceAuthorization;
-import org.jspecify.annotations.Nullable;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyFile;
 import io.nereid.protocol.api.Delegation;
@@ -11,15 +9,18 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.grant.DeviceAuthorization;
 import java.time.Instant;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A wallet's unlocked key, and the messages that it can sign without a store or a server.
  *
  * @param device present if {@code key} is a device's, and not that of {@code address}
  */
-public record Signer(Hash networkId, Address address, SigningKey key, @Nullable DeviceAuthorization device) {
+public record Signer(
+    Hash networkId, Address address, SigningKey key, @Nullable DeviceAuthorization device) {
   public Signer(Hash networkId, Address address, SigningKey key) {
     this(networkId, address, key, null);
   }
@@ -35,7 +36,9 @@ public record Signer(Hash networkId, Address address, SigningKey key, @Nullable 
 
   /** Returns this key as a device of another channel, if {@code authorization} is not null. */
   public Signer withDevice(@Nullable DeviceAuthorization authorization) {
-    return authorization == null ? this : new Signer(networkId, authorization.grant().terms().channel(), key, authorization);
+    return authorization == null
+        ? this
+        : new Signer(networkId, authorization.grant().terms().channel(), key, authorization);
   }
 
   /** Returns the key, unless it is a device's. {@code operation} names its use in the error. */
@@ -61,7 +64,8 @@ public record Signer(Hash networkId, Address address, SigningKey key, @Nullable 
   /** Lets {@code delegate} read the channel until {@code expiresAt}. */
   public Delegation signDelegation(PublicKey delegate, Instant expiresAt) {
     return Delegation.sign(
-        new Delegation.Terms(networkId, address, delegate, expiresAt.toEpochMilli()), requireOwnerKey("a delegation"));
+        new Delegation.Terms(networkId, address, delegate, expiresAt.toEpochMilli()),
+        requireOwnerKey("a delegation"));
   }
 
   /** Returns the order that ends the reads of {@code delegate}, once the zone has it. */
@@ -71,6 +75,7 @@ public record Signer(Hash networkId, Address address, SigningKey key, @Nullable 
           "the delegate is this wallet's own key, %s, which cannot be revoked. If a copy of it is lost or stolen, create a new wallet and pay the whole balance to it"
               .formatted(delegate));
     }
-    return Revocation.sign(new Revocation.Terms(networkId, address, delegate), requireOwnerKey("a revocation"));
+    return Revocation.sign(
+        new Revocation.Terms(networkId, address, delegate), requireOwnerKey("a revocation"));
   }
 }

@@ -1,13 +1,10 @@
 package io.nereid.client;
 
-import io.nereid.protocol.grant.ActiveGrant;
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.client.wallet.DeviceOptions;
-import io.nereid.protocol.api.GrantList;
 import io.nereid.client.store.ReceivedCredits;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Balance;
 import io.nereid.client.wallet.DepositResult;
+import io.nereid.client.wallet.DeviceOptions;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
 import io.nereid.client.wallet.ExitResult;
@@ -16,6 +13,7 @@ import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
@@ -23,6 +21,8 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
 import java.nio.file.Path;
@@ -69,9 +69,11 @@ public final class Wallet implements AutoCloseable {
     this.core =
         connection.call(
             () ->
-                signer.device() == null ? new AsyncWallet(
-                    connection.getNetwork(), lock.disk(), signer.address().zone(), signer.key())
-                    : new AsyncWallet(connection.getNetwork(), lock.disk(), signer.device(), signer.key()));
+                signer.device() == null
+                    ? new AsyncWallet(
+                        connection.getNetwork(), lock.disk(), signer.address().zone(), signer.key())
+                    : new AsyncWallet(
+                        connection.getNetwork(), lock.disk(), signer.device(), signer.key()));
     connection.await(() -> core.recordStoreInstance(instanceId, firstId));
   }
 
@@ -89,7 +91,9 @@ public final class Wallet implements AutoCloseable {
    */
   public static Wallet open(Path directory, Supplier<char[]> passphrase) {
     WalletDirectory files = new WalletDirectory(directory);
-    return open(files, Signer.unlock(files.readKeyFile(), passphrase).withDevice(files.findDeviceAuthorization()));
+    return open(
+        files,
+        Signer.unlock(files.readKeyFile(), passphrase).withDevice(files.findDeviceAuthorization()));
   }
 
   /** Like {@link #open(Path, Supplier)}, with a key that is unlocked already. */
@@ -236,7 +240,9 @@ public final class Wallet implements AutoCloseable {
     return signer.signDelegation(delegate, expiresAt);
   }
 
-  /** Ends the reads and streams of {@code delegate} for good. A device needs {@link #revokeDevice}. */
+  /**
+   * Ends the reads and streams of {@code delegate} for good. A device needs {@link #revokeDevice}.
+   */
   public void revokeDelegate(PublicKey delegate) {
     connection.await(
         () -> connection.getNetwork().revokeReadAccess(signer.signRevocation(delegate), timeout));

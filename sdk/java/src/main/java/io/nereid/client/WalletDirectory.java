@@ -1,14 +1,14 @@
 package io.nereid.client;
 
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.merchant.IssuedInvoices;
 import io.nereid.client.store.KeyFile;
+import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.ReceivedCredits;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.DirectoryLock;
@@ -121,9 +121,15 @@ public record WalletDirectory(Path path) {
     authorization.verify(keyFile.networkId(), keyFile.address().key());
     Address channel = authorization.grant().terms().channel();
     try (Lock unused = lockStore()) {
-      if (!readAddress().equals(channel) && (findDeviceAuthorization() != null || Files.exists(path.resolve(Wallet.STORE_NAME).resolve(KeyValueLog.DIRECTORY_NAME)))) {
+      if (!readAddress().equals(channel)
+          && (findDeviceAuthorization() != null
+              || Files.exists(
+                  path.resolve(Wallet.STORE_NAME).resolve(KeyValueLog.DIRECTORY_NAME)))) {
         throw new IllegalArgumentException(
-            path + " is in use as a wallet of " + readAddress() + "; create a new wallet for the device");
+            path
+                + " is in use as a wallet of "
+                + readAddress()
+                + "; create a new wallet for the device");
       }
       JsonFiles.writeSecret(path.resolve(DeviceAuthorization.FILE_NAME), authorization);
     }

@@ -1,13 +1,11 @@
 package io.nereid.client;
 
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.client.wallet.DeviceOptions;
-import io.nereid.runtime.disk.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.store.WalletStore;
 import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.DeviceOptions;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
@@ -15,6 +13,8 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
@@ -62,7 +62,8 @@ public final class TestWallet implements Connection {
     this(cluster, zone, key, null);
   }
 
-  private TestWallet(SimulatedCluster cluster, int zone, SigningKey key, DeviceAuthorization device) {
+  private TestWallet(
+      SimulatedCluster cluster, int zone, SigningKey key, DeviceAuthorization device) {
     this.device = device;
     this.cluster = cluster;
     this.zone = zone;
@@ -82,7 +83,10 @@ public final class TestWallet implements Connection {
                       cluster.getGenesis(),
                       cluster.getTopology());
               Disk store = started.getDisk().openDirectory("store");
-              wallet = device == null ? new AsyncWallet(network, store, zone, key, SEGMENT_BYTES) : new AsyncWallet(network, store, device, key);
+              wallet =
+                  device == null
+                      ? new AsyncWallet(network, store, zone, key, SEGMENT_BYTES)
+                      : new AsyncWallet(network, store, device, key);
             });
     simulation
         .getNetwork()
@@ -117,7 +121,11 @@ public final class TestWallet implements Connection {
   /** Returns the wallet of a new device of this one's channel. */
   public TestWallet addDevice(DeviceOptions options) {
     SigningKey deviceKey = SigningKey.generate(cluster.getSimulation().getRandom(), zone + 1);
-    return new TestWallet(cluster, zone, deviceKey, join(wallet.addDevice(deviceKey.getPublicKey(), options, TIMEOUT)));
+    return new TestWallet(
+        cluster,
+        zone,
+        deviceKey,
+        join(wallet.addDevice(deviceKey.getPublicKey(), options, TIMEOUT)));
   }
 
   public TestWallet restoreInZone(int otherZone) {

@@ -1,10 +1,10 @@
 package io.nereid.gateway;
 
-import io.nereid.peer.api.GrantOperations;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;
 import io.nereid.peer.api.ChannelRead;
+import io.nereid.peer.api.GrantOperations;
 import io.nereid.peer.api.LedgerOperations;
 import io.nereid.peer.api.Operation;
 import io.nereid.peer.api.PageQuery;

@@ -1,11 +1,11 @@
 package io.nereid.node;
 
-import io.nereid.protocol.api.Permissions;
 import io.nereid.node.config.Hosts;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.peer.topology.TopologyGossip;
 import io.nereid.peer.topology.TopologyStore;
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.core.Hash;
 import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
@@ -154,7 +154,15 @@ final class HostedNode {
                 nodeCount);
     server =
         loop.call(
-            () -> Servers.start(environment, acceptor, clients, description, config, () -> permissions, latency));
+            () ->
+                Servers.start(
+                    environment,
+                    acceptor,
+                    clients,
+                    description,
+                    config,
+                    () -> permissions,
+                    latency));
     loop.runAndWait(
         () ->
             ProcessHealth.start(

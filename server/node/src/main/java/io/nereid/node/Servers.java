@@ -1,9 +1,8 @@
 package io.nereid.node;
 
-import io.nereid.protocol.api.Permissions;
-import java.util.function.Supplier;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.node.config.NodeDirectory;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.DisputeSummary;
 import io.nereid.replication.ServerLatency;
@@ -16,6 +15,7 @@ import io.nereid.watchtower.acceptor.AcceptorEnvironment;
 import io.nereid.zone.GroupNode;
 import io.nereid.zone.api.ClientEnvironment;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the server of a node's role. */
@@ -65,7 +65,8 @@ final class Servers {
             topology,
             config.readStoreOptions(),
             config.readWatchtowerCredentials(),
-            config::readSupportAgents, permissions);
+            config::readSupportAgents,
+            permissions);
         yield Runnable::run;
       }
       // GatewayListeners starts it, with the loops that it needs.
@@ -77,7 +78,8 @@ final class Servers {
                   genesis,
                   topology,
                   settings.resolveZoneOptions(),
-                  config::findZoneKey, permissions,
+                  config::findZoneKey,
+                  permissions,
                   latency)
               ::prepareShutdown;
     };

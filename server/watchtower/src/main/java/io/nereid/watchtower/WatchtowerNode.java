@@ -1,7 +1,7 @@
 package io.nereid.watchtower;
 
-import io.nereid.protocol.api.Permissions;
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
@@ -34,7 +34,8 @@ public final class WatchtowerNode {
       Topology topology,
       StoreOptions options,
       WatchtowerCredentials credentials,
-      Supplier<SupportAgents> supportAgents, Supplier<Permissions> permissions) {
+      Supplier<SupportAgents> supportAgents,
+      Supplier<Permissions> permissions) {
     LedgerClient ledger = new LedgerClient(environment, genesis);
     ledger.followHead(topology::requireZones);
     WatchtowerStore store =

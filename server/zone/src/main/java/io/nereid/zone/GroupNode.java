@@ -1,7 +1,6 @@
 package io.nereid.zone;
 
 import io.nereid.protocol.api.Permissions;
-import java.util.function.Supplier;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -29,6 +28,7 @@ import io.nereid.zone.replica.ZoneKeys;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +73,8 @@ public final class GroupNode {
       Supplier<Permissions> permissions,
       ServerLatency server) {
     GroupApi api = new GroupApi(env, clients, genesis, topology);
-    GroupContext group = GroupContext.create(env, genesis, topology, options, keys, permissions, server, api);
+    GroupContext group =
+        GroupContext.create(env, genesis, topology, options, keys, permissions, server, api);
     GroupNode node = new GroupNode(group);
     LedgerHead storedHead = group.registryStore().getHead();
     if (storedHead != null) {

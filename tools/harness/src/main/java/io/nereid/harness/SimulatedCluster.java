@@ -1,11 +1,11 @@
 package io.nereid.harness;
 
-import io.nereid.protocol.api.Permissions;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.ledger.LedgerOptions;
 import io.nereid.protocol.api.ClaimResult;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.ReplicaStatus;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.codec.Bytes;
@@ -272,7 +272,8 @@ public final class SimulatedCluster {
                       installed,
                       storeOptions,
                       Objects.requireNonNull(watchtowerCredentials.get(node.name())),
-                      () -> supportAgents, () -> permissions);
+                      () -> supportAgents,
+                      () -> permissions);
               case ZONE ->
                   groupNodes.put(
                       node.name(),
@@ -287,7 +288,7 @@ public final class SimulatedCluster {
                           installed,
                           getZoneOptions(node.name()),
                           (zone, generation) -> zoneKeys.get(zone).get(generation),
-() -> permissions,
+                          () -> permissions,
                           new ServerLatency()));
             }
           });

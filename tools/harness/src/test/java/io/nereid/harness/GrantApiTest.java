@@ -1,40 +1,41 @@
 package io.nereid.harness;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nereid.protocol.api.ApiError;
-import java.util.ArrayList;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.grant.DeviceAuthorization;
-import java.time.Duration;
-import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.api.FeedPage;
+import io.nereid.protocol.api.GrantList;
+import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.api.ServiceToken;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.grant.GrantRevocation;
-import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
-import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.ledger.KeyRegistry;
-import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.net.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.nereid.runtime.net.NodeId;
-import io.nereid.protocol.api.Outcome;
-import io.nereid.protocol.api.Permissions;
-import io.nereid.protocol.grant.PolicyOrder;
-import io.nereid.protocol.api.ServiceToken;
-import io.nereid.protocol.block.SignedBlock;
-import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.core.SigningKey;
 import java.util.stream.Stream;
-import io.nereid.protocol.api.Submission;
 import org.junit.jupiter.api.Test;
-import io.nereid.protocol.channel.Transfer;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What a zone answers over HTTP to grantees, and to keys that it must not obey. */
 class GrantApiTest extends ZoneFixture {
@@ -54,13 +55,22 @@ class GrantApiTest extends ZoneFixture {
     Submission next = signAsDevice(alice.sign(carol, 3));
     Submission pipelined = signAsDevice(alice.signAfter(next, carol, 4));
 
-    assertThat(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)).status()).isEqualTo(200);
+    assertThat(
+            post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)).status())
+        .isEqualTo(200);
     waitForLeader(0).restart();
 
     assertThat(alice.submit(own)).isInstanceOf(Outcome.Final.class);
-    assertThat(Stream.of(loser, next, pipelined).map(this::getError)).containsOnly(ErrorCode.GRANT_ENDED);
-    assertThat(sentBlocks.values().stream().flatMap(block -> block.entries().stream())).noneMatch(Entry.Refusal.class::isInstance);
-    HttpRequest read = alice.createRead("/evidence", Map.of(), phone, DeviceAuthorization.create(device.grant(), alice.key).delegation());
+    assertThat(Stream.of(loser, next, pipelined).map(this::getError))
+        .containsOnly(ErrorCode.GRANT_ENDED);
+    assertThat(sentBlocks.values().stream().flatMap(block -> block.entries().stream()))
+        .noneMatch(Entry.Refusal.class::isInstance);
+    HttpRequest read =
+        alice.createRead(
+            "/evidence",
+            Map.of(),
+            phone,
+            DeviceAuthorization.create(device.grant(), alice.key).delegation());
     for (NodeId node : List.of(cluster.waitForLeader(0), watchtowers.getFirst().getNodeId())) {
       assertThat(cluster.fetch(node, read).status()).isEqualTo(401);
     }
@@ -73,7 +83,12 @@ class GrantApiTest extends ZoneFixture {
     NodeId leader = cluster.waitForLeader(0);
     network.partition(replicas, watchtowers);
 
-    var revocation = cluster.send(leader, SimulatedCluster.createPost("/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)), Duration.ofSeconds(10));
+    var revocation =
+        cluster.send(
+            leader,
+            SimulatedCluster.createPost(
+                "/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)),
+            Duration.ofSeconds(10));
     simulation.runFor(Duration.ofMillis(200));
     var answer = alice.send(leader, payment);
     simulation.runFor(Duration.ofMillis(500));
@@ -88,7 +103,9 @@ class GrantApiTest extends ZoneFixture {
   void upgradedNetworkLogsNothingNewUntilItIsEnabledButAlwaysRevokes() {
     cluster.setPermissions(Permissions.NONE);
     assertThat(readError(post("/v1/grants", device)).code()).isEqualTo(ErrorCode.NOT_ENABLED);
-    assertThat(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)).status()).isEqualTo(200);
+    assertThat(
+            post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)).status())
+        .isEqualTo(200);
 
     cluster.setPermissions(Permissions.NONE.withGrantsEnabled());
 
@@ -97,23 +114,38 @@ class GrantApiTest extends ZoneFixture {
 
   @Test
   void rejectsGrantsThatItCannotTrustOrDoesNotExecute() {
-    assertThat(readError(post("/v1/grants", signGrant(Grant.Kind.DEVICE, phone))).code()).isEqualTo(ErrorCode.BAD_SIGNATURE);
-    assertThat(readError(post("/v1/grants", new GrantChain(device.grant(), device.grant()))).message()).contains("device_id");
-    assertThat(readError(post("/v1/grants", signGrant(Grant.Kind.MANDATE, alice.key))).code()).isEqualTo(ErrorCode.NOT_ENABLED);
-    assertThat(readError(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), phone))).code()).isEqualTo(ErrorCode.ORDER_REJECTED);
-    GrantRevocation forged = new GrantRevocation(GrantRevocation.sign(device.terms(), alice.key).terms(), device.grant().signature());
-    assertThat(readError(post("/v1/grant-revocations", forged)).code()).isEqualTo(ErrorCode.BAD_SIGNATURE);
+    assertThat(readError(post("/v1/grants", signGrant(Grant.Kind.DEVICE, phone))).code())
+        .isEqualTo(ErrorCode.BAD_SIGNATURE);
+    assertThat(
+            readError(post("/v1/grants", new GrantChain(device.grant(), device.grant()))).message())
+        .contains("device_id");
+    assertThat(readError(post("/v1/grants", signGrant(Grant.Kind.MANDATE, alice.key))).code())
+        .isEqualTo(ErrorCode.NOT_ENABLED);
+    assertThat(
+            readError(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), phone)))
+                .code())
+        .isEqualTo(ErrorCode.ORDER_REJECTED);
+    GrantRevocation forged =
+        new GrantRevocation(
+            GrantRevocation.sign(device.terms(), alice.key).terms(), device.grant().signature());
+    assertThat(readError(post("/v1/grant-revocations", forged)).code())
+        .isEqualTo(ErrorCode.BAD_SIGNATURE);
 
-    assertThat(alice.read("/grants", Map.of()).decodeJson(GrantList.class).nextNumber()).isEqualTo(1);
+    assertThat(alice.read("/grants", Map.of()).decodeJson(GrantList.class).nextNumber())
+        .isEqualTo(1);
   }
 
   @Test
   void eachServiceKeyHasOnlyItsRoleUntilItIsRevoked() {
     SigningKey compliance = SigningKey.generate(simulation.getRandom());
     SigningKey feed = SigningKey.generate(simulation.getRandom());
-    cluster.setPermissions(Permissions.INITIAL
-        .withKey(new Permissions.ServiceKey("aml", Permissions.Role.COMPLIANCE, compliance.getPublicKey()))
-        .withKey(new Permissions.ServiceKey("push", Permissions.Role.FEED, feed.getPublicKey())));
+    cluster.setPermissions(
+        Permissions.INITIAL
+            .withKey(
+                new Permissions.ServiceKey(
+                    "aml", Permissions.Role.COMPLIANCE, compliance.getPublicKey()))
+            .withKey(
+                new Permissions.ServiceKey("push", Permissions.Role.FEED, feed.getPublicKey())));
     logGrant();
     alice.submit(signAsDevice(alice.sign(carol, 1)));
 
@@ -122,46 +154,91 @@ class GrantApiTest extends ZoneFixture {
     assertThat(listStatuses(compliance)).containsExactly(200, 200, 401);
     simulation.runFor(Duration.ofSeconds(1));
     List<SignedBlock> blocks = new ArrayList<>();
-    while (blocks.stream().flatMap(block -> block.entries().stream()).noneMatch(Entry.PolicySet.class::isInstance)) {
-      List<SignedBlock> page = readFeed(ServiceToken.sign(networkId, feed, alice.getTime()), blocks.size() + 1).decodeJson(FeedPage.class).blocks();
+    while (blocks.stream()
+        .flatMap(block -> block.entries().stream())
+        .noneMatch(Entry.PolicySet.class::isInstance)) {
+      List<SignedBlock> page =
+          readFeed(ServiceToken.sign(networkId, feed, alice.getTime()), blocks.size() + 1)
+              .decodeJson(FeedPage.class)
+              .blocks();
       assertThat(blocks.addAll(page)).isTrue();
     }
-    assertThat(blocks).isEqualTo(List.copyOf(sentBlocks.headMap((long) blocks.size(), true).values()));
+    assertThat(blocks)
+        .isEqualTo(List.copyOf(sentBlocks.headMap((long) blocks.size(), true).values()));
     ServiceToken token = ServiceToken.sign(networkId, feed, alice.getTime());
-    assertThat(Stream.of(new ServiceToken(token.terms(), device.grant().signature()), ServiceToken.sign(networkId, feed, 0), ServiceToken.sign(Hash.ZERO, feed, alice.getTime())))
+    assertThat(
+            Stream.of(
+                new ServiceToken(token.terms(), device.grant().signature()),
+                ServiceToken.sign(networkId, feed, 0),
+                ServiceToken.sign(Hash.ZERO, feed, alice.getTime())))
         .allMatch(invalid -> readFeed(invalid, 1).status() == 401);
     cluster.setPermissions(Permissions.INITIAL);
-    assertThat(Stream.of(feed, compliance).flatMap(key -> listStatuses(key).stream())).containsOnly(401);
+    assertThat(Stream.of(feed, compliance).flatMap(key -> listStatuses(key).stream()))
+        .containsOnly(401);
   }
 
   /** Returns the statuses of a freeze, a read of the policy and a read of the feed. */
   private List<Integer> listStatuses(SigningKey key) {
     ServiceToken token = ServiceToken.sign(networkId, key, alice.getTime());
-    HttpRequest read = new HttpRequest("GET", "/v1/channels/" + alice.address + "/policy", Map.of(), Map.of("authorization", token.toHeader()), Bytes.EMPTY);
+    HttpRequest read =
+        new HttpRequest(
+            "GET",
+            "/v1/channels/" + alice.address + "/policy",
+            Map.of(),
+            Map.of("authorization", token.toHeader()),
+            Bytes.EMPTY);
     return List.of(
-        post("/v1/policy-orders", new PolicyOrder.Terms(networkId, alice.address, 1, key.getPublicKey(), true, null).sign(key)).status(),
+        post(
+                "/v1/policy-orders",
+                new PolicyOrder.Terms(networkId, alice.address, 1, key.getPublicKey(), true, null)
+                    .sign(key))
+            .status(),
         cluster.fetch(cluster.waitForLeader(0), read).status(),
         readFeed(token, 1).status());
   }
 
   private HttpResponse readFeed(ServiceToken token, long from) {
-    return cluster.fetch(watchtowers.getFirst().getNodeId(),
-        new HttpRequest("GET", "/v1/zones/0/blocks", Map.of("from", Long.toString(from)), Map.of("authorization", token.toHeader()), Bytes.EMPTY));
+    return cluster.fetch(
+        watchtowers.getFirst().getNodeId(),
+        new HttpRequest(
+            "GET",
+            "/v1/zones/0/blocks",
+            Map.of("from", Long.toString(from)),
+            Map.of("authorization", token.toHeader()),
+            Bytes.EMPTY));
   }
 
   private void logGrant() {
-    new EvidenceVerifier(KeyRegistry.fromGenesis(cluster.getGenesis())).verifyGrant(post("/v1/grants", device).decodeJson(GrantEvidence.class));
+    new EvidenceVerifier(KeyRegistry.fromGenesis(cluster.getGenesis()))
+        .verifyGrant(post("/v1/grants", device).decodeJson(GrantEvidence.class));
   }
 
   private GrantChain signGrant(Grant.Kind kind, SigningKey signer) {
     long time = alice.getTime();
     return new GrantChain(
-        new Grant.Terms(networkId, alice.address, 1, kind, phone.getPublicKey(), kind == Grant.Kind.DEVICE ? null : carol.address, null,
-            time + 60_000, 0, time + 600_000, new Limits(100, 1_000, 0), "").sign(signer), null);
+        new Grant.Terms(
+                networkId,
+                alice.address,
+                1,
+                kind,
+                phone.getPublicKey(),
+                kind == Grant.Kind.DEVICE ? null : carol.address,
+                null,
+                time + 60_000,
+                0,
+                time + 600_000,
+                new Limits(100, 1_000, 0),
+                "")
+            .sign(signer),
+        null);
   }
 
   private Submission signAsDevice(Submission plain) {
-    Transfer terms = plain.terms().withExtension(new Transfer.Extension(device.terms().computeId(), null)).withOpening(plain.opening());
+    Transfer terms =
+        plain
+            .terms()
+            .withExtension(new Transfer.Extension(device.terms().computeId(), null))
+            .withOpening(plain.opening());
     return new Submission(SignedTransfer.sign(terms, phone, device), plain.opening());
   }
 

@@ -191,7 +191,8 @@ class GroupTest {
                     cluster.getGenesis(),
                     regrouped,
                     ZoneOptions.DEFAULT,
-                    (_, _) -> null, cluster::getPermissions,
+                    (_, _) -> null,
+                    cluster::getPermissions,
                     new ServerLatency()))
         .hasMessageContaining(
             "holds the zones [0, 1, 2], but the topology's group has the zones [0, 1]");

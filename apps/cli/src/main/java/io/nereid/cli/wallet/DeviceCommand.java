@@ -1,38 +1,46 @@
 package io.nereid.cli.wallet;
 
-import java.io.IOException;
-import io.nereid.protocol.grant.ActiveGrant;
-import io.nereid.protocol.core.Address;
-import io.nereid.client.Amounts;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import io.nereid.client.Connection;
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.client.wallet.DeviceOptions;
-import java.time.Duration;
-import io.nereid.protocol.grant.Grant;
-import io.nereid.protocol.api.GrantList;
-import java.time.Instant;
-import io.nereid.runtime.config.JsonFiles;
-import io.nereid.protocol.grant.Limits;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import io.nereid.cli.Output;
 import io.nereid.cli.OutputFile;
-import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.Amounts;
+import io.nereid.client.Connection;
 import io.nereid.client.Wallet;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.wallet.DeviceOptions;
+import io.nereid.protocol.api.GrantList;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.Grant;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.config.JsonFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code nereid wallet device}. */
 @Command(
-    description = "Lets other wallets pay from this channel within limits, so that its key can stay offline.",
-    subcommands = {DeviceCommand.Add.class, DeviceCommand.Install.class, DeviceCommand.ListDevices.class, RevokeCommand.class})
+    description =
+        "Lets other wallets pay from this channel within limits, so that its key can stay offline.",
+    subcommands = {
+      DeviceCommand.Add.class,
+      DeviceCommand.Install.class,
+      DeviceCommand.ListDevices.class,
+      RevokeCommand.class
+    })
 final class DeviceCommand {
-  @Command(name = "add", description = "Authorizes a new wallet as a device. A repeat writes the same grant.")
+  @Command(
+      name = "add",
+      description = "Authorizes a new wallet as a device. A repeat writes the same grant.")
   @SuppressWarnings("NullAway.Init")
   static final class Add implements Callable<Integer> {
     @Mixin Output output;
@@ -41,22 +49,45 @@ final class DeviceCommand {
     @Parameters(paramLabel = "ADDRESS", description = "The address of the device's new wallet.")
     String device;
 
-    @Option(names = "--payment-limit", paramLabel = "AMOUNT", description = "The largest payment. Default: the period's limit.")
+    @Option(
+        names = "--payment-limit",
+        paramLabel = "AMOUNT",
+        description = "The largest payment. Default: the period's limit.")
     @Nullable String paymentLimit;
 
-    @Option(names = "--period-limit", paramLabel = "AMOUNT", required = true, description = "The most that it pays in one period.")
+    @Option(
+        names = "--period-limit",
+        paramLabel = "AMOUNT",
+        required = true,
+        description = "The most that it pays in one period.")
     String periodLimit;
 
-    @Option(names = "--period", paramLabel = "DURATION", defaultValue = "1d", description = "Counted from now. Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--period",
+        paramLabel = "DURATION",
+        defaultValue = "1d",
+        description = "Counted from now. Default: ${DEFAULT-VALUE}.")
     Duration period;
 
-    @Option(names = "--expires-in", paramLabel = "DURATION", defaultValue = "365d", description = "Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--expires-in",
+        paramLabel = "DURATION",
+        defaultValue = "365d",
+        description = "Default: ${DEFAULT-VALUE}.")
     Duration lifetime;
 
-    @Option(names = "--label", paramLabel = "TEXT", defaultValue = "", description = "Its name in the list. Payees see it too.")
+    @Option(
+        names = "--label",
+        paramLabel = "TEXT",
+        defaultValue = "",
+        description = "Its name in the list. Payees see it too.")
     String label;
 
-    @Option(names = {"-o", "--output"}, paramLabel = "FILE", required = true, description = "The file for 'device install'. It holds no secret.")
+    @Option(
+        names = {"-o", "--output"},
+        paramLabel = "FILE",
+        required = true,
+        description = "The file for 'device install'. It holds no secret.")
     Path file;
 
     @Override
@@ -74,12 +105,17 @@ final class DeviceCommand {
       output.printResult(
           authorization,
           "The device pays %s, until %s. Give it %s."
-              .formatted(LimitsText.format(amounts, limits), Instant.ofEpochMilli(authorization.grant().terms().expiresAt()), file));
+              .formatted(
+                  LimitsText.format(amounts, limits),
+                  Instant.ofEpochMilli(authorization.grant().terms().expiresAt()),
+                  file));
       return 0;
     }
   }
 
-  @Command(name = "install", description = "Makes this new wallet a device of the channel that has authorized it.")
+  @Command(
+      name = "install",
+      description = "Makes this new wallet a device of the channel that has authorized it.")
   @SuppressWarnings("NullAway.Init")
   static final class Install implements Callable<Integer> {
     @Mixin Output output;
@@ -93,12 +129,18 @@ final class DeviceCommand {
       DeviceAuthorization authorization = JsonFiles.read(file, DeviceAuthorization.class);
       options.getDirectory().installDevice(authorization);
       Grant.Terms terms = authorization.grant().terms();
-      output.printResult(terms, "This wallet now pays from %s, %s.".formatted(terms.channel(), LimitsText.format(options.readAmounts(), terms.limits())));
+      output.printResult(
+          terms,
+          "This wallet now pays from %s, %s."
+              .formatted(
+                  terms.channel(), LimitsText.format(options.readAmounts(), terms.limits())));
       return 0;
     }
   }
 
-  @Command(name = "list", description = "Lists the channel's devices, with what each has paid in its current period.")
+  @Command(
+      name = "list",
+      description = "Lists the channel's devices, with what each has paid in its current period.")
   @SuppressWarnings("NullAway.Init")
   static final class ListDevices implements Callable<Integer> {
     @Mixin Output output;
@@ -109,7 +151,10 @@ final class DeviceCommand {
       ReadCredentials credentials = options.unlock().toCredentials();
       GrantList list;
       try (Connection connection = options.connect()) {
-        list = connection.await(() -> connection.getNetwork().createReader(credentials).listGrants(options.timeout));
+        list =
+            connection.await(
+                () ->
+                    connection.getNetwork().createReader(credentials).listGrants(options.timeout));
       }
       Amounts amounts = options.readAmounts();
       String lines =
@@ -124,8 +169,12 @@ final class DeviceCommand {
     private static String describeDevice(ActiveGrant device, Amounts amounts) {
       Grant.Terms terms = device.terms();
       return "%s  '%s'  %s; %s left; until %s"
-          .formatted(terms.grantee(), Terminal.sanitize(terms.label()), LimitsText.format(amounts, terms.limits()),
-              amounts.format(device.computeRemainder()), Instant.ofEpochMilli(terms.expiresAt()));
+          .formatted(
+              terms.grantee(),
+              Terminal.sanitize(terms.label()),
+              LimitsText.format(amounts, terms.limits()),
+              amounts.format(device.computeRemainder()),
+              Instant.ofEpochMilli(terms.expiresAt()));
     }
   }
 }

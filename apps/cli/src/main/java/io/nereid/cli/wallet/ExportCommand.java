@@ -1,8 +1,8 @@
 package io.nereid.cli.wallet;
 
-import io.nereid.client.OwnerKeyRequiredException;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.client.OwnerKeyRequiredException;
 import io.nereid.client.Wallet;
 import io.nereid.client.store.KeyFile;
 import io.nereid.client.store.SeedPhrase;
@@ -106,7 +106,8 @@ final class ExportCommand implements Callable<Integer> {
   /** A backup of a device's key would restore an empty wallet, and pass for the owner's. */
   private void requireOwner() {
     if (options.getDirectory().findDeviceAuthorization() != null) {
-      throw new OwnerKeyRequiredException("a backup of the key", options.getDirectory().readAddress());
+      throw new OwnerKeyRequiredException(
+          "a backup of the key", options.getDirectory().readAddress());
     }
   }
 

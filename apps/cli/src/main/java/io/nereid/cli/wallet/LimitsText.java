@@ -1,9 +1,9 @@
 package io.nereid.cli.wallet;
 
-import io.nereid.client.Amounts;
 import io.nereid.cli.CommandException;
-import java.time.Duration;
+import io.nereid.client.Amounts;
 import io.nereid.protocol.grant.Limits;
+import java.time.Duration;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 public final class LimitsText {
   private LimitsText() {}
 
-  public static Limits parse(Amounts amounts, @Nullable String paymentLimit, String periodLimit, Duration period) {
+  public static Limits parse(
+      Amounts amounts, @Nullable String paymentLimit, String periodLimit, Duration period) {
     long total = amounts.parse(periodLimit);
     long single = paymentLimit == null ? total : amounts.parse(paymentLimit);
     if (single > total) {
-      throw new CommandException("--payment-limit is " + paymentLimit + ", above --period-limit " + periodLimit);
+      throw new CommandException(
+          "--payment-limit is " + paymentLimit + ", above --period-limit " + periodLimit);
     }
     if (period.toMillis() < 1) {
       throw new CommandException("--period is " + period + ", expected at least 1ms");
@@ -26,7 +28,9 @@ public final class LimitsText {
   public static String format(Amounts amounts, Limits limits) {
     String period = Duration.ofMillis(limits.periodMillis()).toString().substring("PT".length());
     return "at most %s at once and %s %s"
-        .formatted(amounts.format(limits.paymentLimit()), amounts.format(limits.periodLimit()),
+        .formatted(
+            amounts.format(limits.paymentLimit()),
+            amounts.format(limits.periodLimit()),
             limits.periodMillis() == 0 ? "in all" : "every " + period.toLowerCase(Locale.ROOT));
   }
 }

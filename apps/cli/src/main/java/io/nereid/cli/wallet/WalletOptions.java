@@ -74,7 +74,8 @@ final class WalletOptions {
     if (signer == null) {
       KeyFile keyFile = getDirectory().readKeyFile();
       signer =
-          new Signer(keyFile.networkId(), keyFile.address(), unlockKey(keyFile, passphraseFile)).withDevice(getDirectory().findDeviceAuthorization());
+          new Signer(keyFile.networkId(), keyFile.address(), unlockKey(keyFile, passphraseFile))
+              .withDevice(getDirectory().findDeviceAuthorization());
     }
     return signer;
   }

@@ -1,9 +1,9 @@
 package io.nereid.cluster.deploy;
 
-import io.nereid.protocol.api.Permissions;
 import io.nereid.node.ClusterException;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.node.config.ServerDirectory;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.PublicKey;
@@ -77,7 +77,8 @@ public record Deployment(Path path) {
     checkFallbackWindow(genesis, spec.fallbackWindow());
     CertificateAuthority authority = CertificateAuthority.generate(Instant.now());
     ClientConfig network =
-        new ClientConfig(genesis, topology, Pem.encode(authority.getCertificate())).withPermissions(Permissions.INITIAL);
+        new ClientConfig(genesis, topology, Pem.encode(authority.getCertificate()))
+            .withPermissions(Permissions.INITIAL);
 
     Files.createDirectories(path);
     SecretFiles.createDirectories(path.resolve("operator"));

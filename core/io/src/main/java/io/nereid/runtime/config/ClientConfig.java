@@ -26,7 +26,8 @@ public record ClientConfig(
     Genesis genesis,
     Topology topology,
     String caCertificate,
-    @Nullable SignedTopology signedTopology, @Nullable Permissions permissions) {
+    @Nullable SignedTopology signedTopology,
+    @Nullable Permissions permissions) {
   public static final String FILE_NAME = "client.json";
 
   public ClientConfig(Genesis genesis, Topology topology, String caCertificate) {
@@ -68,7 +69,12 @@ public record ClientConfig(
   /** Returns this network with the topology of {@code signed}, which the caller has verified. */
   public ClientConfig withSignedTopology(SignedTopology signed) {
     byte[] json = signed.terms().json().getBytes(StandardCharsets.UTF_8);
-    return new ClientConfig(genesis, Topology.fromSigned(signed), caCertificate, signed, Json.decode(json, SignedPermissions.class).permissions);
+    return new ClientConfig(
+        genesis,
+        Topology.fromSigned(signed),
+        caCertificate,
+        signed,
+        Json.decode(json, SignedPermissions.class).permissions);
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.nereid.protocol.api;
 
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.ActivePolicy;
 import io.nereid.protocol.grant.Grant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.core.PublicKey;
 
 /**
  * A channel's grants and policy at a released block. No signature covers it.
@@ -13,7 +13,8 @@ import io.nereid.protocol.core.PublicKey;
  * @param grants oldest first, each with the usage of its current period
  * @param zoneTime as in {@link ChannelView}
  */
-public record GrantList(long nextNumber, List<ActiveGrant> grants, @Nullable ActivePolicy policy, long zoneTime) {
+public record GrantList(
+    long nextNumber, List<ActiveGrant> grants, @Nullable ActivePolicy policy, long zoneTime) {
   public List<ActiveGrant> listDevices(PublicKey key) {
     return grants.stream()
         .filter(it -> it.terms().kind() == Grant.Kind.DEVICE && it.terms().grantee().equals(key))

@@ -1,9 +1,9 @@
 package io.nereid.protocol.api;
 
-import java.util.Locale;
-import java.util.List;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.PublicKey;
+import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -30,14 +30,17 @@ public record Permissions(boolean grantsEnabled, List<ServiceKey> keys) {
   public record ServiceKey(String name, Role role, PublicKey key) {
     public ServiceKey {
       if (!name.matches("[\\w.+-]{1,64}")) {
-        throw new MalformedException("name is '" + name + "', expected 1 to 64 ASCII letters, digits or any of _.+-");
+        throw new MalformedException(
+            "name is '" + name + "', expected 1 to 64 ASCII letters, digits or any of _.+-");
       }
     }
   }
 
   public void requireRole(PublicKey key, Role role) {
     if (keys.stream().noneMatch(it -> it.role == role && it.key.equals(key))) {
-      throw new ApiException(ErrorCode.UNAUTHORIZED, "the operator lists no " + role.name().toLowerCase(Locale.ROOT) + " key " + key);
+      throw new ApiException(
+          ErrorCode.UNAUTHORIZED,
+          "the operator lists no " + role.name().toLowerCase(Locale.ROOT) + " key " + key);
     }
   }
 
@@ -46,11 +49,13 @@ public record Permissions(boolean grantsEnabled, List<ServiceKey> keys) {
   }
 
   public Permissions withoutKey(String name) {
-    return new Permissions(grantsEnabled, keys.stream().filter(it -> !it.name.equals(name)).toList());
+    return new Permissions(
+        grantsEnabled, keys.stream().filter(it -> !it.name.equals(name)).toList());
   }
 
   /** Replaces any earlier key of the same name. */
   public Permissions withKey(ServiceKey key) {
-    return new Permissions(grantsEnabled, Stream.concat(withoutKey(key.name).keys.stream(), Stream.of(key)).toList());
+    return new Permissions(
+        grantsEnabled, Stream.concat(withoutKey(key.name).keys.stream(), Stream.of(key)).toList());
   }
 }

@@ -23,7 +23,10 @@ import io.nereid.protocol.merkle.SumNode;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a zone's state. Replaying a zone's entries in order reproduces its state. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", requireTypeIdForSubtypes = OptBoolean.FALSE)
+@JsonTypeInfo(
+    use = JsonTypeInfo.Id.NAME,
+    property = "type",
+    requireTypeIdForSubtypes = OptBoolean.FALSE)
 public sealed interface Entry {
   default Hash computeLeaf() {
     Codec<Entry> codec = Codec.of(Entry.class);

@@ -5,4 +5,5 @@ import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedHeader;
 
 /** A checkpoint with the signed header of the block that holds it. */
-public record CheckpointEvidence(SignedHeader block, @JsonTypeInfo(use = JsonTypeInfo.Id.NONE) Entry.Checkpoint checkpoint) {}
+public record CheckpointEvidence(
+    SignedHeader block, @JsonTypeInfo(use = JsonTypeInfo.Id.NONE) Entry.Checkpoint checkpoint) {}

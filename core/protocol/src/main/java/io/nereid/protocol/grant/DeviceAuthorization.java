@@ -1,12 +1,13 @@
 package io.nereid.protocol.grant;
 
+import static io.nereid.protocol.core.VerificationException.require;
+
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
-import static io.nereid.protocol.core.VerificationException.require;
 
 /**
  * What an owner gives a device, which then pays within the grant's limits and reads the channel. It
@@ -21,7 +22,8 @@ public record DeviceAuthorization(int version, Grant grant, Delegation delegatio
 
   /** Hand out the result only once the grant is logged: only then does its revocation end reads. */
   public static DeviceAuthorization create(Grant grant, SigningKey ownerKey) {
-    return new DeviceAuthorization(1, grant, Delegation.sign(toDelegationTerms(grant.terms()), ownerKey));
+    return new DeviceAuthorization(
+        1, grant, Delegation.sign(toDelegationTerms(grant.terms()), ownerKey));
   }
 
   public GrantChain toChain() {
@@ -31,9 +33,17 @@ public record DeviceAuthorization(int version, Grant grant, Delegation delegatio
   /** Checks that the owner has authorized {@code deviceKey}, or throws VerificationException. */
   public void verify(Hash networkId, PublicKey deviceKey) {
     Grant.Terms terms = grant.terms();
-    require(terms.networkId().equals(networkId), "network_id is %s, expected %s", terms.networkId(), networkId);
+    require(
+        terms.networkId().equals(networkId),
+        "network_id is %s, expected %s",
+        terms.networkId(),
+        networkId);
     require(terms.kind() == Grant.Kind.DEVICE, "kind is %s, expected DEVICE", terms.kind());
-    require(terms.grantee().equals(deviceKey), "grantee is %s, but this device's key is %s", terms.grantee(), deviceKey);
+    require(
+        terms.grantee().equals(deviceKey),
+        "grantee is %s, but this device's key is %s",
+        terms.grantee(),
+        deviceKey);
     toChain().requireConsistent();
     PublicKey owner = terms.channel().key();
     require(
@@ -45,6 +55,7 @@ public record DeviceAuthorization(int version, Grant grant, Delegation delegatio
   }
 
   private static Delegation.Terms toDelegationTerms(Grant.Terms terms) {
-    return new Delegation.Terms(terms.networkId(), terms.channel(), terms.grantee(), terms.expiresAt());
+    return new Delegation.Terms(
+        terms.networkId(), terms.channel(), terms.grantee(), terms.expiresAt());
   }
 }

@@ -54,7 +54,7 @@ public record Grant(Terms terms, Signature signature) {
       Ranges.requirePositive("number", number);
       Ranges.requireNonNegative("deadline", deadline);
       Ranges.require("starts_at", startsAt, 0, expiresAt);
-requireValidLabel(label);
+      requireValidLabel(label);
     }
 
     public Hash computeId() {
@@ -68,9 +68,9 @@ requireValidLabel(label);
 
   public static void requireValidLabel(String label) {
     byte[] utf8 = label.getBytes(StandardCharsets.UTF_8);
-      Ranges.require("label length", utf8.length, 0, MAX_LABEL_BYTES);
-      if (!new String(utf8, StandardCharsets.UTF_8).equals(label)) {
-        throw new MalformedException("label '" + label + "' has an unpaired surrogate");
-      }
+    Ranges.require("label length", utf8.length, 0, MAX_LABEL_BYTES);
+    if (!new String(utf8, StandardCharsets.UTF_8).equals(label)) {
+      throw new MalformedException("label '" + label + "' has an unpaired surrogate");
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.api.GrantList;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
@@ -8,6 +7,7 @@ import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CompactPage;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.api.IncomingTransfer;
 import io.nereid.protocol.api.Outcome;

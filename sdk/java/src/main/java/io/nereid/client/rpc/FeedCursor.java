@@ -15,7 +15,12 @@ public record FeedCursor(int zone, long height, Hash hash) {
   public FeedCursor advanceTo(BlockHeader next) {
     VerificationException.require(
         next.zone() == zone && next.height() == height + 1 && next.priorHash().equals(hash),
-        "block %d of zone %d does not follow block %d of zone %d with the hash %s", next.height(), next.zone(), height, zone, hash);
+        "block %d of zone %d does not follow block %d of zone %d with the hash %s",
+        next.height(),
+        next.zone(),
+        height,
+        zone,
+        hash);
     return new FeedCursor(zone, next.height(), next.computeHash());
   }
 }

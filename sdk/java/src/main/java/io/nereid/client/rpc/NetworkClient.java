@@ -230,17 +230,20 @@ public final class NetworkClient {
 
   /** Completes once no node serves the delegate any more. It is safe to repeat. */
   public CompletableFuture<Revocation> revokeDelegate(Revocation revocation, Duration timeout) {
-    return postToZone(revocation.terms().channel().zone(), "/v1/revocations", revocation, Revocation.class, timeout);
+    return postToZone(
+        revocation.terms().channel().zone(),
+        "/v1/revocations",
+        revocation,
+        Revocation.class,
+        timeout);
   }
 
   /** Sends an idempotent request to the leader of {@code zone}, and fails if the zone is sealed. */
-  <T> CompletableFuture<T> postToZone(int zone, String path, Object body, Class<T> type, Duration timeout) {
+  <T> CompletableFuture<T> postToZone(
+      int zone, String path, Object body, Class<T> type, Duration timeout) {
     ServerGroup servers = getZone(zone).getServers();
     return seals.guardCall(
-        zone,
-        servers.selector(),
-        timeout,
-        () -> servers.postJson(path, body, type, timeout));
+        zone, servers.selector(), timeout, () -> servers.postJson(path, body, type, timeout));
   }
 
   /** Like {@link #revokeDelegate}, but in a sealed zone its watchtowers store the revocation. */

@@ -1,29 +1,29 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.core.Address;
-import java.util.ArrayList;
-import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.api.BatchFormat;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.codec.Codec;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.FeedPage;
-import java.util.function.Function;
-import java.util.HashMap;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.protocol.grant.Limits;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.api.PolicyView;
-import java.util.function.Predicate;
-import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.block.SignedBlock;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.runtime.http.HttpRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of a compliance key or a feed key. Owned by the event loop. */
 public final class ServiceClient {
@@ -52,23 +52,40 @@ public final class ServiceClient {
     ServerGroup servers = network.getZone(channel.zone()).getServers();
     return network
         .getSeals()
-        .guardCall(channel.zone(), servers.selector(), timeout,
-            () -> fetch(servers, "/v1/channels/" + channel + "/policy", Map.of(), Codec.of(PolicyView.class).withVersion(1), timeout));
+        .guardCall(
+            channel.zone(),
+            servers.selector(),
+            timeout,
+            () ->
+                fetch(
+                    servers,
+                    "/v1/channels/" + channel + "/policy",
+                    Map.of(),
+                    Codec.of(PolicyView.class).withVersion(1),
+                    timeout));
   }
 
   /** Completes once no debit of {@code channel} can be signed, or can be again. Its limits stay. */
-  public CompletableFuture<PolicyOrder.Terms> setFrozen(Address channel, boolean isFrozen, Duration timeout) {
-    return changePolicy(channel, unused -> isFrozen, limits -> limits, Deadline.after(network.getLoop(), timeout));
+  public CompletableFuture<PolicyOrder.Terms> setFrozen(
+      Address channel, boolean isFrozen, Duration timeout) {
+    return changePolicy(
+        channel, unused -> isFrozen, limits -> limits, Deadline.after(network.getLoop(), timeout));
   }
 
   /** Completes once {@code limits} apply to the debits of {@code channel}. Null removes them. */
-  public CompletableFuture<PolicyOrder.Terms> setLimits(Address channel, @Nullable Limits limits, Duration timeout) {
-    return changePolicy(channel, isFrozen -> isFrozen, unused -> limits, Deadline.after(network.getLoop(), timeout));
+  public CompletableFuture<PolicyOrder.Terms> setLimits(
+      Address channel, @Nullable Limits limits, Duration timeout) {
+    return changePolicy(
+        channel,
+        isFrozen -> isFrozen,
+        unused -> limits,
+        Deadline.after(network.getLoop(), timeout));
   }
 
   /**
-   * Returns the next released blocks after {@code cursor}, or none if a watchtower has no later one.
-   * Their entries are verified against the zone's signature, and their chain against the cursor.
+   * Returns the next released blocks after {@code cursor}, or none if a watchtower has no later
+   * one. Their entries are verified against the zone's signature, and their chain against the
+   * cursor.
    */
   public CompletableFuture<List<ProvenBlock>> readBlocks(FeedCursor cursor, Duration timeout) {
     int zone = cursor.zone();
@@ -76,7 +93,11 @@ public final class ServiceClient {
     Map<String, String> query = Map.of("from", Long.toString(cursor.height() + 1));
     String path = "/v1/zones/" + zone + "/blocks";
     return fetch(network.getWatchtowers(zone), path, query, PAGE, timeout)
-        .thenCompose(page -> isPeerCheckDue(zone, page) ? askEachWatchtower(zone, path, query) : CompletableFuture.completedFuture(page))
+        .thenCompose(
+            page ->
+                isPeerCheckDue(zone, page)
+                    ? askEachWatchtower(zone, path, query)
+                    : CompletableFuture.completedFuture(page))
         .thenCompose(page -> verifyBlocks(cursor, page.blocks(), deadline));
   }
 
@@ -89,29 +110,33 @@ public final class ServiceClient {
     return emptyCount >= MAX_EMPTY_PAGES;
   }
 
-  private CompletableFuture<FeedPage> askEachWatchtower(int zone, String path, Map<String, String> query) {
+  private CompletableFuture<FeedPage> askEachWatchtower(
+      int zone, String path, Map<String, String> query) {
     CompletableFuture<FeedPage> first = new CompletableFuture<>();
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     for (ServerGroup watchtower : network.getWatchtowers(zone).split()) {
       reads.add(
           fetch(watchtower, path, query, PAGE, PEER_CHECK_TIMEOUT)
-              .thenAccept(page -> {
-                if (!page.blocks().isEmpty()) {
-                  first.complete(page);
-                }
-              })
+              .thenAccept(
+                  page -> {
+                    if (!page.blocks().isEmpty()) {
+                      first.complete(page);
+                    }
+                  })
               .exceptionally(unused -> null));
     }
     return Futures.joinAll(reads)
-        .thenApply(unused -> {
-          emptyCounts.compute(zone, (ignored, count) -> first.isDone() ? count : null);
-          return first.getNow(new FeedPage(List.of()));
-        })
+        .thenApply(
+            unused -> {
+              emptyCounts.compute(zone, (ignored, count) -> first.isDone() ? count : null);
+              return first.getNow(new FeedPage(List.of()));
+            })
         .applyToEither(first, page -> page);
   }
 
   /** The last header's signature covers the earlier ones, through their hashes. */
-  private CompletableFuture<List<ProvenBlock>> verifyBlocks(FeedCursor cursor, List<SignedBlock> blocks, Deadline deadline) {
+  private CompletableFuture<List<ProvenBlock>> verifyBlocks(
+      FeedCursor cursor, List<SignedBlock> blocks, Deadline deadline) {
     if (blocks.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -135,33 +160,61 @@ public final class ServiceClient {
 
   /** Reads and orders again if another key's order takes the number, so that neither is lost. */
   private CompletableFuture<PolicyOrder.Terms> changePolicy(
-      Address channel, Predicate<Boolean> frozen, Function<@Nullable Limits, @Nullable Limits> limits, Deadline deadline) {
+      Address channel,
+      Predicate<Boolean> frozen,
+      Function<@Nullable Limits, @Nullable Limits> limits,
+      Deadline deadline) {
     return Futures.repeatUntilPresent(
         network.getLoop(),
         () ->
             readPolicy(channel, deadline.getRemaining())
                 .thenCompose(
                     view -> {
-                      PolicyOrder.Terms prior = view.policy() == null ? null : view.policy().terms();
+                      PolicyOrder.Terms prior =
+                          view.policy() == null ? null : view.policy().terms();
                       PolicyOrder order =
-                          new PolicyOrder.Terms(network.getNetworkId(), channel, view.computeNextNumber(), key.getPublicKey(),
-                                  frozen.test(prior != null && prior.frozen()), limits.apply(prior == null ? null : prior.limits()))
+                          new PolicyOrder.Terms(
+                                  network.getNetworkId(),
+                                  channel,
+                                  view.computeNextNumber(),
+                                  key.getPublicKey(),
+                                  frozen.test(prior != null && prior.frozen()),
+                                  limits.apply(prior == null ? null : prior.limits()))
                               .sign(key);
                       return Futures.emptyOn(
                           ErrorCode.ORDER_REJECTED,
-                          network.postToZone(channel.zone(), "/v1/policy-orders", order, PolicyOrder.class, deadline.getRemaining())
+                          network
+                              .postToZone(
+                                  channel.zone(),
+                                  "/v1/policy-orders",
+                                  order,
+                                  PolicyOrder.class,
+                                  deadline.getRemaining())
                               .thenApply(unused -> order.terms()));
                     }));
   }
 
-  private <T> CompletableFuture<T> fetch(ServerGroup servers, String path, Map<String, String> query, Codec<T> codec, Duration timeout) {
+  private <T> CompletableFuture<T> fetch(
+      ServerGroup servers,
+      String path,
+      Map<String, String> query,
+      Codec<T> codec,
+      Duration timeout) {
     return network
         .getClock()
         .readTime()
         .thenCompose(
             time -> {
-              Map<String, String> headers = Map.of("authorization", getToken(time.toEpochMilli()), "accept", BatchFormat.CONTENT_TYPE);
-              return servers.fetch(new HttpRequest("GET", path, query, headers, Bytes.EMPTY), codec::decode, timeout);
+              Map<String, String> headers =
+                  Map.of(
+                      "authorization",
+                      getToken(time.toEpochMilli()),
+                      "accept",
+                      BatchFormat.CONTENT_TYPE);
+              return servers.fetch(
+                  new HttpRequest("GET", path, query, headers, Bytes.EMPTY),
+                  codec::decode,
+                  timeout);
             });
   }
 

@@ -1,17 +1,13 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.grant.ActiveGrant;
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.protocol.grant.GrantChain;
-import io.nereid.client.rpc.GrantClient;
-import io.nereid.client.OwnerKeyRequiredException;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.client.MisdecodedText;
+import io.nereid.client.OwnerKeyRequiredException;
 import io.nereid.client.References;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.GrantClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.SealMonitor;
@@ -26,10 +22,14 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,11 +87,22 @@ public final class AsyncWallet implements AutoCloseable {
    * Opens the wallet of a device, with its own {@code key}. It pays, refunds, withdraws, reads and
    * exports evidence, and nothing else.
    */
-  public AsyncWallet(NetworkClient network, Disk directory, DeviceAuthorization authorization, SigningKey key) {
-    this(network, directory, verifyDevice(network, authorization, key), authorization.toChain(), KeyValueLog.DEFAULT_SEGMENT_BYTES);
+  public AsyncWallet(
+      NetworkClient network, Disk directory, DeviceAuthorization authorization, SigningKey key) {
+    this(
+        network,
+        directory,
+        verifyDevice(network, authorization, key),
+        authorization.toChain(),
+        KeyValueLog.DEFAULT_SEGMENT_BYTES);
   }
 
-  private AsyncWallet(NetworkClient network, Disk directory, ReadCredentials owner, @Nullable GrantChain grants, int segmentBytes) {
+  private AsyncWallet(
+      NetworkClient network,
+      Disk directory,
+      ReadCredentials owner,
+      @Nullable GrantChain grants,
+      int segmentBytes) {
     network.requireZone(owner.channel().zone());
     this.network = network;
     this.owner = owner;
@@ -240,7 +251,8 @@ public final class AsyncWallet implements AutoCloseable {
    * Lets the key {@code device} pay within limits and read, and returns what it needs for that. A
    * repeat with the same options returns the first grant.
    */
-  public CompletableFuture<DeviceAuthorization> addDevice(PublicKey device, DeviceOptions options, Duration timeout) {
+  public CompletableFuture<DeviceAuthorization> addDevice(
+      PublicKey device, DeviceOptions options, Duration timeout) {
     requireDeviceKey(device);
     return new DeviceEnrollment(context, device, options, createDeadline(timeout)).run();
   }
@@ -457,7 +469,8 @@ public final class AsyncWallet implements AutoCloseable {
     store.close();
   }
 
-  private static ReadCredentials verifyDevice(NetworkClient network, DeviceAuthorization authorization, SigningKey key) {
+  private static ReadCredentials verifyDevice(
+      NetworkClient network, DeviceAuthorization authorization, SigningKey key) {
     authorization.verify(network.getNetworkId(), key.getPublicKey());
     return ReadCredentials.ofDelegate(authorization.delegation(), key);
   }
@@ -471,7 +484,8 @@ public final class AsyncWallet implements AutoCloseable {
   private void requireDeviceKey(PublicKey device) {
     requireOwner("a change of the devices");
     if (device.equals(getAddress().key()) || !device.isValid()) {
-      throw new IllegalArgumentException("device is " + device + ", expected a valid key other than the owner's");
+      throw new IllegalArgumentException(
+          "device is " + device + ", expected a valid key other than the owner's");
     }
   }
 

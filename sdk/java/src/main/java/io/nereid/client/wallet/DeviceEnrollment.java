@@ -1,23 +1,24 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.Futures;
+import io.nereid.client.rpc.GrantClient;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
-import java.util.concurrent.CompletableFuture;
-import io.nereid.client.rpc.Deadline;
-import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.client.rpc.Futures;
+import io.nereid.protocol.api.GrantList;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.grant.ActiveGrant;
+import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
-import io.nereid.client.rpc.GrantClient;
-import io.nereid.protocol.api.GrantList;
 import java.util.List;
 import java.util.Optional;
-import io.nereid.protocol.core.PublicKey;
+import java.util.concurrent.CompletableFuture;
 
 /** Adds a device to the owner's channel, once for each device key. */
-record DeviceEnrollment(WalletContext wallet, PublicKey device, DeviceOptions options, Deadline deadline) {
+record DeviceEnrollment(
+    WalletContext wallet, PublicKey device, DeviceOptions options, Deadline deadline) {
   private static final long LOG_WINDOW_MILLIS = 300_000;
 
   CompletableFuture<DeviceAuthorization> run() {
@@ -50,7 +51,9 @@ record DeviceEnrollment(WalletContext wallet, PublicKey device, DeviceOptions op
   /** The channel could open just before the grant arrives, which must not skip the flag. */
   private static CompletableFuture<Void> requireOpenChannel(ChannelView view) {
     if (view.creditSequence() == 0) {
-      throw new ApiException(ErrorCode.UNKNOWN_CHANNEL, "channel " + view.channel() + " has received no deposit or payment");
+      throw new ApiException(
+          ErrorCode.UNKNOWN_CHANNEL,
+          "channel " + view.channel() + " has received no deposit or payment");
     }
     return CompletableFuture.completedFuture(null);
   }
@@ -58,7 +61,9 @@ record DeviceEnrollment(WalletContext wallet, PublicKey device, DeviceOptions op
   private void requireNoPayingChannel() {
     Optional<Integer> zone = wallet.otherChannels().findPayingZone();
     if (zone.isPresent()) {
-      throw new ApiException(ErrorCode.ORDER_REJECTED, "the key pays from its channel in zone " + zone.get() + ", until that one has an exit");
+      throw new ApiException(
+          ErrorCode.ORDER_REJECTED,
+          "the key pays from its channel in zone " + zone.get() + ", until that one has an exit");
     }
   }
 
@@ -73,7 +78,9 @@ record DeviceEnrollment(WalletContext wallet, PublicKey device, DeviceOptions op
               Grant grant = chooseTerms(list).sign(wallet.owner().key());
               return Futures.emptyOn(
                   ErrorCode.GRANT_ENDED,
-                  new GrantClient(wallet.network()).logGrant(new GrantChain(grant, null), deadline.getRemaining()).thenApply(unused -> grant));
+                  new GrantClient(wallet.network())
+                      .logGrant(new GrantChain(grant, null), deadline.getRemaining())
+                      .thenApply(unused -> grant));
             });
   }
 
@@ -81,11 +88,18 @@ record DeviceEnrollment(WalletContext wallet, PublicKey device, DeviceOptions op
   private Grant.Terms chooseTerms(GrantList list) {
     Grant.Terms terms =
         new Grant.Terms(
-            wallet.network().getNetworkId(), wallet.owner().channel(), list.nextNumber(), Grant.Kind.DEVICE, device, null, null,
+            wallet.network().getNetworkId(),
+            wallet.owner().channel(),
+            list.nextNumber(),
+            Grant.Kind.DEVICE,
+            device,
+            null,
+            null,
             list.zoneTime() + LOG_WINDOW_MILLIS,
             Math.max(0, list.zoneTime() - ChannelView.MAX_TIME_LEAD_MILLIS),
             list.zoneTime() + options.lifetime().toMillis(),
-            options.limits(), options.label());
+            options.limits(),
+            options.label());
     List<ActiveGrant> earlier = list.listDevices(device);
     if (earlier.isEmpty()) {
       return terms;
@@ -98,7 +112,9 @@ record DeviceEnrollment(WalletContext wallet, PublicKey device, DeviceOptions op
         || !listed.label().equals(terms.label())
         || listed.deadline() > terms.deadline() + ChannelView.MAX_TIME_LEAD_MILLIS
         || listed.expiresAt() > terms.expiresAt() + ChannelView.MAX_TIME_LEAD_MILLIS) {
-      throw new ApiException(ErrorCode.ORDER_REJECTED, "key " + device + " is a device with other terms; revoke it, and add a new key");
+      throw new ApiException(
+          ErrorCode.ORDER_REJECTED,
+          "key " + device + " is a device with other terms; revoke it, and add a new key");
     }
     return listed;
   }

@@ -1,8 +1,8 @@
 package io.nereid.client.wallet;
 
-import java.time.Duration;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.Limits;
+import java.time.Duration;
 
 /**
  * What a device may do.
@@ -15,7 +15,8 @@ public record DeviceOptions(Limits limits, Duration lifetime, String label) {
 
   public DeviceOptions {
     if (lifetime.compareTo(Duration.ofMillis(1)) < 0 || lifetime.compareTo(MAX_LIFETIME) > 0) {
-      throw new IllegalArgumentException("lifetime is " + lifetime + ", expected 1 ms to " + MAX_LIFETIME.toDays() + " days");
+      throw new IllegalArgumentException(
+          "lifetime is " + lifetime + ", expected 1 ms to " + MAX_LIFETIME.toDays() + " days");
     }
     Grant.requireValidLabel(label);
   }

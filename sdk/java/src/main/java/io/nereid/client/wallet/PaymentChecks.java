@@ -50,7 +50,10 @@ record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
     }
     long paymentLimit = wallet.signer().getPaymentLimit();
     if (payment.amount() > paymentLimit) {
-      return PaymentResult.ofAbandonment(payment, AbandonReason.GRANT_LIMIT, "this device pays at most " + getAmounts().format(paymentLimit) + " at once");
+      return PaymentResult.ofAbandonment(
+          payment,
+          AbandonReason.GRANT_LIMIT,
+          "this device pays at most " + getAmounts().format(paymentLimit) + " at once");
     }
     Receipt original = call.terms.refunded();
     if (original != null) {

@@ -63,7 +63,9 @@ final class PaymentQueue implements Pipeline.Listener {
     this.loop = wallet.getLoop();
     this.store = wallet.store();
     this.seals = wallet.network().getSeals();
-    this.pipeline = new Pipeline(wallet.network(), store, wallet.clock(), wallet.owner(), wallet.signer(), this);
+    this.pipeline =
+        new Pipeline(
+            wallet.network(), store, wallet.clock(), wallet.owner(), wallet.signer(), this);
     this.checks = new PaymentChecks(wallet, pipeline);
   }
 

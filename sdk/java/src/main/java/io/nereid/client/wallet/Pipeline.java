@@ -1,6 +1,5 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
@@ -9,13 +8,13 @@ import io.nereid.client.submit.Submitter;
 import io.nereid.client.submit.SubmitterObserver;
 import io.nereid.client.submit.SubmitterOptions;
 import io.nereid.client.wallet.PaymentCall.CancellationState;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Cancellation;
-import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -217,9 +216,7 @@ final class Pipeline {
     if (terms.sequence() == 1) {
       store.getZoneSearch().markFirstTransferSigned();
     }
-    append(
-        call,
-        new TrackedTransfer(signer.signTransfer(terms, opening)));
+    append(call, new TrackedTransfer(signer.signTransfer(terms, opening)));
   }
 
   /**
@@ -383,7 +380,8 @@ final class Pipeline {
   private static boolean isConflict(Outcome outcome) {
     return outcome instanceof Outcome.Conflict
         || (outcome instanceof Outcome.Failed failed
-            && (failed.error().code() == ErrorCode.SEQUENCE_TAKEN || failed.error().code() == ErrorCode.GRANT_ENDED));
+            && (failed.error().code() == ErrorCode.SEQUENCE_TAKEN
+                || failed.error().code() == ErrorCode.GRANT_ENDED));
   }
 
   /** Stores the state at once, so that a pending transfer does not delay later receipts. */

@@ -1,12 +1,12 @@
 package io.nereid.client.wallet;
 
-import io.nereid.protocol.grant.GrantChain;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
@@ -25,7 +25,11 @@ record WalletContext(
     OtherChannels otherChannels,
     ChannelRefresher refresher) {
   static WalletContext open(
-      NetworkClient network, Disk directory, int segmentBytes, ReadCredentials owner, @Nullable GrantChain grants) {
+      NetworkClient network,
+      Disk directory,
+      int segmentBytes,
+      ReadCredentials owner,
+      @Nullable GrantChain grants) {
     EventLoop loop = network.getLoop();
     WalletStore store = new WalletStore(network, directory, segmentBytes, owner.channel());
     ZoneClock clock = new ZoneClock(loop);

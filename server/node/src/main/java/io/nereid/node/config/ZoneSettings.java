@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 public record ZoneSettings(
     @Nullable SnapshotPolicy snapshots,
     @Nullable Long entriesPerUpload,
-    @Nullable Integer maxChannels, @Nullable Integer maxGrants) {
+    @Nullable Integer maxChannels,
+    @Nullable Integer maxGrants) {
   ZoneOptions toOptions() {
     ZoneOptions defaults = ZoneOptions.DEFAULT;
     return new ZoneOptions(
-        requireNonNullElse(snapshots, defaults.snapshots()),
-        requireNonNullElse(entriesPerUpload, defaults.entriesPerUpload()),
-        requireNonNullElse(maxChannels, defaults.maxChannels())).withMaxGrants(requireNonNullElse(maxGrants, defaults.maxGrants()));
+            requireNonNullElse(snapshots, defaults.snapshots()),
+            requireNonNullElse(entriesPerUpload, defaults.entriesPerUpload()),
+            requireNonNullElse(maxChannels, defaults.maxChannels()))
+        .withMaxGrants(requireNonNullElse(maxGrants, defaults.maxGrants()));
   }
 }

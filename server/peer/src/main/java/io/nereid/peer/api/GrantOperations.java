@@ -1,22 +1,22 @@
 package io.nereid.peer.api;
 
-import io.nereid.protocol.core.Address;
+import io.nereid.peer.api.Operation.Priority;
+import io.nereid.peer.api.Route.Renderer;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.FeedPage;
-import io.nereid.protocol.grant.GrantChain;
-import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.api.GrantList;
-import io.nereid.protocol.grant.GrantRevocation;
-import io.nereid.runtime.http.HttpRequest;
-import io.nereid.protocol.json.JsonTranscoder;
-import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.api.PolicyView;
-import io.nereid.peer.api.Operation.Priority;
-import io.nereid.protocol.core.Ranges;
-import io.nereid.peer.api.Route.Renderer;
 import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.api.StatePage;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.json.JsonTranscoder;
+import io.nereid.runtime.http.HttpRequest;
 
 /** The operations on grants and policies, and the feed, with the ids 215 to 234. */
 public final class GrantOperations {
@@ -34,19 +34,33 @@ public final class GrantOperations {
 
   public static final Operation<ChannelRead, GrantList> LIST_GRANTS =
       Operation.of(218, Priority.READ, ChannelRead.class, GrantList.class)
-          .withRoute("GET", "/v1/channels/{address}/grants", Renderer.ofRead(GrantList.class), ChannelRead::parse);
+          .withRoute(
+              "GET",
+              "/v1/channels/{address}/grants",
+              Renderer.ofRead(GrantList.class),
+              ChannelRead::parse);
 
   public static final Operation<PolicyRead, PolicyView> READ_POLICY =
       Operation.of(219, Priority.READ, PolicyRead.class, PolicyView.class)
-          .withRoute("GET", "/v1/channels/{address}/policy", Renderer.ofRead(PolicyView.class),
-              (request, path) -> new PolicyRead(Address.parse(path.getFirst()), parseToken(request)));
+          .withRoute(
+              "GET",
+              "/v1/channels/{address}/policy",
+              Renderer.ofRead(PolicyView.class),
+              (request, path) ->
+                  new PolicyRead(Address.parse(path.getFirst()), parseToken(request)));
 
   /** Only watchtowers serve it, so that no gateway carries every block. */
   public static final Operation<FeedRead, FeedPage> READ_FEED =
       Operation.of(220, Priority.HISTORY, FeedRead.class, FeedPage.class)
-          .withRoute("GET", "/v1/zones/{zone}/blocks", Renderer.ofRead(FeedPage.class),
-              (request, path) -> new FeedRead(WatchtowerOperations.parseZone(path.getFirst()),
-                  PageQuery.parsePositive(request, "from", 1, StatePage.MAX_SEQUENCE), parseToken(request)));
+          .withRoute(
+              "GET",
+              "/v1/zones/{zone}/blocks",
+              Renderer.ofRead(FeedPage.class),
+              (request, path) ->
+                  new FeedRead(
+                      WatchtowerOperations.parseZone(path.getFirst()),
+                      PageQuery.parsePositive(request, "from", 1, StatePage.MAX_SEQUENCE),
+                      parseToken(request)));
 
   public record PolicyRead(Address channel, ServiceToken token) {}
 
@@ -62,13 +76,21 @@ public final class GrantOperations {
     return ServiceToken.fromHeader(request.headers().get("authorization"));
   }
 
-  private static <A, R> Operation<A, R> createOrder(int id, String path, Class<A> orderType, Class<R> resultType) {
+  private static <A, R> Operation<A, R> createOrder(
+      int id, String path, Class<A> orderType, Class<R> resultType) {
     return Operation.of(id, Priority.WRITE, orderType, resultType)
-        .withRoute("POST", path, Renderer.ofJson(resultType),
+        .withRoute(
+            "POST",
+            path,
+            Renderer.ofJson(resultType),
             (request, _) -> {
               if (request.body().size() > MAX_JSON_BYTES) {
-                throw new ApiException(ErrorCode.REQUEST_TOO_LARGE,
-                    "the body has " + request.body().size() + " bytes, and the limit is " + MAX_JSON_BYTES);
+                throw new ApiException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "the body has "
+                        + request.body().size()
+                        + " bytes, and the limit is "
+                        + MAX_JSON_BYTES);
               }
               return JsonTranscoder.decode(request.body().array(), orderType);
             });

@@ -1,20 +1,20 @@
 package io.nereid.watchtower.api;
 
-import io.nereid.protocol.api.ApiError;
-import io.nereid.protocol.codec.Bytes;
-import io.nereid.protocol.api.ErrorCode;
-import io.nereid.runtime.EventLoop;
-import io.nereid.protocol.api.FeedPage;
 import io.nereid.peer.api.GrantOperations;
-import io.nereid.protocol.core.Hash;
-import java.util.List;
-import io.nereid.protocol.api.Permissions;
-import io.nereid.protocol.evidence.ProvenBlock;
-import io.nereid.watchtower.history.endpoint.PublicReader;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.Service;
-import java.util.function.Supplier;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.FeedPage;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.block.ZoneHead;
+import io.nereid.watchtower.history.endpoint.PublicReader;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * {@code GET /v1/zones/{zone}/blocks}, the released blocks for a feed key. It reads at the priority
@@ -30,7 +30,8 @@ final class FeedRoute implements Service.Handler<GrantOperations.FeedRead, Bytes
   private final ArchiveHistory history;
   private int openReadCount;
 
-  FeedRoute(EventLoop loop, Hash networkId, Supplier<Permissions> permissions, ArchiveHistory history) {
+  FeedRoute(
+      EventLoop loop, Hash networkId, Supplier<Permissions> permissions, ArchiveHistory history) {
     this.loop = loop;
     this.networkId = networkId;
     this.permissions = permissions;
@@ -39,7 +40,8 @@ final class FeedRoute implements Service.Handler<GrantOperations.FeedRead, Bytes
 
   @Override
   public void handle(GrantOperations.FeedRead read, Reply<Bytes> reply) {
-    read.token().requireRole(permissions.get(), Permissions.Role.FEED, networkId, loop.currentTimeMillis());
+    read.token()
+        .requireRole(permissions.get(), Permissions.Role.FEED, networkId, loop.currentTimeMillis());
     history.requireServing(read.zone());
     PublicReader reader = history.getReader(read.zone());
     ZoneHead head = reader.getArchive().getHead();
@@ -48,18 +50,25 @@ final class FeedRoute implements Service.Handler<GrantOperations.FeedRead, Bytes
       return;
     }
     if (openReadCount >= MAX_OPEN_READS) {
-      reply.fail(ApiError.ofRetryable(ErrorCode.OVERLOADED, MAX_OPEN_READS + " reads of the feed are in progress", 100));
+      reply.fail(
+          ApiError.ofRetryable(
+              ErrorCode.OVERLOADED, MAX_OPEN_READS + " reads of the feed are in progress", 100));
       return;
     }
     openReadCount++;
     reader.readHistory(
         blocks ->
             GrantOperations.READ_FEED.encodeResult(
-                new FeedPage(blocks.readBlocks(read.from(), head.getHeight()).stream().map(ProvenBlock::getBlock).toList())),
+                new FeedPage(
+                    blocks.readBlocks(read.from(), head.getHeight()).stream()
+                        .map(ProvenBlock::getBlock)
+                        .toList())),
         page -> {
           openReadCount--;
           if (page == null) {
-            reply.fail(ArchiveHistory.createUnavailableError("block " + read.from() + " cannot be read now"));
+            reply.fail(
+                ArchiveHistory.createUnavailableError(
+                    "block " + read.from() + " cannot be read now"));
           } else {
             reply.succeed(page);
           }

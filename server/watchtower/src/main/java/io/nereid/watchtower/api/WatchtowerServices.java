@@ -1,8 +1,7 @@
 package io.nereid.watchtower.api;
 
-import io.nereid.peer.api.GrantOperations;
-import io.nereid.protocol.api.Permissions;
 import io.nereid.peer.api.ChannelReads;
+import io.nereid.peer.api.GrantOperations;
 import io.nereid.peer.api.LedgerHeadRoute;
 import io.nereid.peer.api.Service;
 import io.nereid.peer.api.WatchtowerOperations;
@@ -11,6 +10,7 @@ import io.nereid.peer.gateway.GatewayEndpoint;
 import io.nereid.peer.ledger.DeliveryResolver;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.FinalityResolver;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.WatchtowerCredentials;
@@ -35,7 +35,8 @@ public final class WatchtowerServices {
       LedgerClient ledger,
       WatchtowerStore store,
       WatchtowerCredentials credentials,
-      Supplier<SupportAgents> supportAgents, Supplier<Permissions> permissions) {
+      Supplier<SupportAgents> supportAgents,
+      Supplier<Permissions> permissions) {
     List<ZoneArchive> archives = store.listArchives();
     Duties duties = new Duties(env, genesis, topology, ledger, archives, credentials);
     AuditService audit =
@@ -67,7 +68,9 @@ public final class WatchtowerServices {
         ZoneOperations.REVOKE_DELEGATE,
         new RevocationRoute(env.loop(), genesis.computeNetworkId(), history));
     service.add(WatchtowerOperations.READ_BLOCK_HASH, new BlockHashRoute(env.loop(), history));
-    service.addEncoded(GrantOperations.READ_FEED, new FeedRoute(env.loop(), genesis.computeNetworkId(), permissions, history));
+    service.addEncoded(
+        GrantOperations.READ_FEED,
+        new FeedRoute(env.loop(), genesis.computeNetworkId(), permissions, history));
     env.router()
         .addRoute(
             "POST",

@@ -1,6 +1,5 @@
 package io.nereid.watchtower.history;
 
-import io.nereid.protocol.api.Permissions;
 import io.nereid.crypto.Ed25519;
 import io.nereid.ledger.LedgerNode;
 import io.nereid.peer.api.PageQuery;
@@ -9,6 +8,7 @@ import io.nereid.peer.watchtower.KnownHead;
 import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
@@ -163,7 +163,8 @@ final class StoreBenchmark {
                       topology.getSlots(node),
                       1,
                       new SplittableRandom(node.index())),
-                  () -> SupportAgents.NONE, () -> Permissions.NONE));
+                  () -> SupportAgents.NONE,
+                  () -> Permissions.NONE));
     }
     for (int index = 0; index < load.zoneCount; index++) {
       NodeId node = NodeId.ofReplica(index, 0);

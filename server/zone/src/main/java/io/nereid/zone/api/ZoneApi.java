@@ -1,8 +1,5 @@
 package io.nereid.zone.api;
 
-import io.nereid.peer.api.GrantOperations;
-import io.nereid.protocol.api.Permissions;
-import io.nereid.protocol.api.PolicyView;
 import io.nereid.peer.api.BatchResponse;
 import io.nereid.peer.api.ChainName;
 import io.nereid.peer.api.ChainStream;

@@ -1,17 +1,17 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.api.ApiError;
-import io.nereid.zone.state.ChannelGrants;
-import io.nereid.protocol.api.ErrorCode;
-import io.nereid.protocol.grant.GrantChain;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.nereid.protocol.api.Outcome;
 import io.nereid.peer.api.Reply;
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.zone.state.ChannelGrants;
 import io.nereid.zone.state.ZoneState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the transfers of absent grants out of the log, and the channel's history out of a grantee's
@@ -21,7 +21,9 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
   /** Returns why no state could make the version 2 {@code transfer} valid. */
   static @Nullable ApiError findError(SignedTransfer transfer) {
     if (transfer.terms().split() != null || transfer.hasPayeeSigner()) {
-      return ApiError.of(ErrorCode.NOT_ENABLED, "this release signs no split, and no transfer under a mandate or a hold");
+      return ApiError.of(
+          ErrorCode.NOT_ENABLED,
+          "this release signs no split, and no transfer under a mandate or a hold");
     }
     try {
       transfer.requireConsistent();
@@ -31,7 +33,9 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
     }
   }
 
-  /** Fails {@code request}, whose sequence is not taken, unless it needs no grant or that is logged. */
+  /**
+   * Fails {@code request}, whose sequence is not taken, unless it needs no grant or that is logged.
+   */
   boolean tryReject(Request request) {
     GrantChain grants = request.submission.transfer().grants();
     if (grants == null) {
@@ -39,7 +43,10 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
     }
     ChannelGrants.Status status = getStatus(request.submission.transfer(), grants);
     if (status == ChannelGrants.Status.NOT_LOGGED) {
-      request.fail(ApiError.of(ErrorCode.UNKNOWN_GRANT, "the zone has not logged grant " + request.terms().grantId()));
+      request.fail(
+          ApiError.of(
+              ErrorCode.UNKNOWN_GRANT,
+              "the zone has not logged grant " + request.terms().grantId()));
     } else if (status == ChannelGrants.Status.ENDED) {
       // The answer is final, and a rebuild could still undo an end that is not released.
       releases.runWhenReleased(() -> request.fail(createEndedError(request.terms())));
@@ -61,7 +68,10 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
           if (!(outcome instanceof Outcome.Conflict)) {
             reply.succeed(outcome);
           } else if (getStatus(transfer, grants) == ChannelGrants.Status.LOGGED) {
-            reply.fail(ApiError.of(ErrorCode.SEQUENCE_TAKEN, "another transfer has sequence " + transfer.terms().sequence()));
+            reply.fail(
+                ApiError.of(
+                    ErrorCode.SEQUENCE_TAKEN,
+                    "another transfer has sequence " + transfer.terms().sequence()));
           } else {
             reply.fail(createEndedError(transfer.terms()));
           }
@@ -69,7 +79,8 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
   }
 
   private ChannelGrants.Status getStatus(SignedTransfer transfer, GrantChain grants) {
-    return state.getGrants(transfer.terms().sender().key())
+    return state
+        .getGrants(transfer.terms().sender().key())
         .getStatus(Objects.requireNonNull(transfer.terms().grantId()), grants.terms().number());
   }
 

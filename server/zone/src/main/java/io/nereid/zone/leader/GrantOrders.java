@@ -1,37 +1,37 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.core.Address;
+import io.nereid.crypto.Ed25519;
+import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import io.nereid.crypto.Ed25519;
-import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.zone.state.ExecutionRules;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.zone.state.GrantOrder;
 import io.nereid.protocol.grant.GrantRevocation;
-import io.nereid.protocol.evidence.Inclusion;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.nereid.protocol.codec.MalformedException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.zone.state.ExecutionRules;
+import io.nereid.zone.state.GrantOrder;
 import io.nereid.zone.state.OrderDecision;
 import io.nereid.zone.state.OrderResult;
-import io.nereid.protocol.api.Permissions;
-import io.nereid.protocol.grant.PolicyOrder;
-import io.nereid.protocol.evidence.ProvenBlock;
-import io.nereid.peer.api.Reply;
-import io.nereid.protocol.api.Revocation;
-import io.nereid.protocol.core.VerificationException;
 import io.nereid.zone.state.ZoneState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the orders that change grants and policies from their requests to a released block. Even a
@@ -66,7 +66,12 @@ public final class GrantOrders {
 
   private int keyLookupCount;
 
-  GrantOrders(ZoneContext context, ZoneState state, OpenReplies replies, RevokedDelegates revoked, Runnable onInput) {
+  GrantOrders(
+      ZoneContext context,
+      ZoneState state,
+      OpenReplies replies,
+      RevokedDelegates revoked,
+      Runnable onInput) {
     this.context = context;
     this.state = state;
     this.replies = replies;
@@ -83,17 +88,25 @@ public final class GrantOrders {
     }
     Grant.Terms terms = grants.terms();
     if (terms.kind() != Grant.Kind.DEVICE) {
-      throw new ApiException(ErrorCode.NOT_ENABLED, "kind is " + terms.kind() + ", and this release logs only devices");
+      throw new ApiException(
+          ErrorCode.NOT_ENABLED,
+          "kind is " + terms.kind() + ", and this release logs only devices");
     }
     if (!Ed25519.isWellFormedPublicKey(terms.grantee().toBytes())) {
       throw new MalformedException("grantee " + terms.grantee() + " can never sign");
     }
-    enqueue(others, new GrantOrder.Register(grants, context.options().maxGrants()),
-        reply.continueWith(inclusion -> reply.succeed(new GrantEvidence(grants, inclusion.orElseThrow()))));
+    enqueue(
+        others,
+        new GrantOrder.Register(grants, context.options().maxGrants()),
+        reply.continueWith(
+            inclusion -> reply.succeed(new GrantEvidence(grants, inclusion.orElseThrow()))));
   }
 
   public void revokeGrant(GrantRevocation revocation, Reply<GrantRevocation> reply) {
-    enqueue(revocations, new GrantOrder.Revoke(revocation), reply.continueWith(_ -> reply.succeed(revocation)));
+    enqueue(
+        revocations,
+        new GrantOrder.Revoke(revocation),
+        reply.continueWith(_ -> reply.succeed(revocation)));
   }
 
   public void setPolicy(PolicyOrder order, Reply<PolicyOrder> reply) {
@@ -141,7 +154,8 @@ public final class GrantOrders {
           if (entry instanceof Entry.GrantRevoked revocation && revocation.device() != null) {
             revoked.onRevoked(Objects.requireNonNull(revocation.toRevocationTerms()));
           }
-          reply.succeed(Optional.of(Objects.requireNonNull(block).getInclusion(result.entryIndex())));
+          reply.succeed(
+              Optional.of(Objects.requireNonNull(block).getInclusion(result.entryIndex())));
         }
         case OrderDecision.Redundant _ -> reply.succeed(Optional.empty());
         case OrderDecision.Rejected(ApiError error) -> reply.fail(error);
@@ -151,16 +165,26 @@ public final class GrantOrders {
 
   private void requireEnabled() {
     if (!context.permissions().get().grantsEnabled()) {
-      throw new ApiException(ErrorCode.NOT_ENABLED, "the operator has not run 'nereid operator enable-grants' on this network");
+      throw new ApiException(
+          ErrorCode.NOT_ENABLED,
+          "the operator has not run 'nereid operator enable-grants' on this network");
     }
   }
 
   private void enqueue(Deque<Request> queue, GrantOrder order, Reply<Optional<Inclusion>> reply) {
     if (!order.getNetworkId().equals(state.getNetworkId())) {
-      reply.fail(ApiError.of(ErrorCode.WRONG_NETWORK, "network_id is " + order.getNetworkId() + ", expected " + state.getNetworkId()));
+      reply.fail(
+          ApiError.of(
+              ErrorCode.WRONG_NETWORK,
+              "network_id is " + order.getNetworkId() + ", expected " + state.getNetworkId()));
     } else if (!state.getRules().isAtLeast(ExecutionRules.V4)) {
-      reply.fail(ApiError.ofRetryable(ErrorCode.UNAVAILABLE,
-          "the zone's rules_version is " + state.getRules().getVersion() + ", expected 4 or more", 1_000));
+      reply.fail(
+          ApiError.ofRetryable(
+              ErrorCode.UNAVAILABLE,
+              "the zone's rules_version is "
+                  + state.getRules().getVersion()
+                  + ", expected 4 or more",
+              1_000));
     } else if (queue.size() >= MAX_QUEUE_LENGTH) {
       failOverloaded(reply);
     } else {
@@ -180,12 +204,17 @@ public final class GrantOrders {
   private boolean admitRequest(Request request, boolean isSigned) {
     Address channel = request.order.getChannel();
     if (!isSigned) {
-      request.reply.fail(ApiError.of(ErrorCode.BAD_SIGNATURE, "a signature of the order for " + channel + " is invalid"));
+      request.reply.fail(
+          ApiError.of(
+              ErrorCode.BAD_SIGNATURE, "a signature of the order for " + channel + " is invalid"));
     } else if (request.order instanceof GrantOrder.SetPolicy) {
       return true;
     } else if (state.findChannel(channel.key()) == null) {
       // Anyone can sign for a channel that has not opened, so this must not cost a log entry.
-      request.reply.fail(ApiError.of(ErrorCode.UNKNOWN_CHANNEL, "channel " + channel + " has received no deposit or payment"));
+      request.reply.fail(
+          ApiError.of(
+              ErrorCode.UNKNOWN_CHANNEL,
+              "channel " + channel + " has received no deposit or payment"));
     } else if (request.order instanceof GrantOrder.Register(GrantChain grants, _)
         && grants.terms().kind() == Grant.Kind.DEVICE
         && grants.terms().number() > state.getGrants(channel.key()).lastNumber()) {
@@ -209,7 +238,12 @@ public final class GrantOrders {
           @Override
           public void succeed(Boolean isRevoked) {
             if (isRevoked) {
-              fail(ApiError.of(ErrorCode.ORDER_REJECTED, "the owner has revoked the key " + terms.grantee() + "; give the device a new one"));
+              fail(
+                  ApiError.of(
+                      ErrorCode.ORDER_REJECTED,
+                      "the owner has revoked the key "
+                          + terms.grantee()
+                          + "; give the device a new one"));
               return;
             }
             keyLookupCount--;
@@ -226,6 +260,8 @@ public final class GrantOrders {
   }
 
   private static void failOverloaded(Reply<?> reply) {
-    reply.fail(ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many orders for grants are in progress", 100));
+    reply.fail(
+        ApiError.ofRetryable(
+            ErrorCode.OVERLOADED, "too many orders for grants are in progress", 100));
   }
 }

@@ -174,7 +174,11 @@ public final class Leader {
 
   /** {@code arrivalNanos} is when this process received {@code submission}. */
   public void submit(Submission submission, long arrivalNanos, Reply<Outcome> reply) {
-    admission.enqueue(submission, arrivalNanos, grantGate.hideWinner(submission.transfer(), reply), reads.hasLookupCapacity());
+    admission.enqueue(
+        submission,
+        arrivalNanos,
+        grantGate.hideWinner(submission.transfer(), reply),
+        reads.hasLookupCapacity());
   }
 
   /** Replies once a released block holds {@code revocation}. */

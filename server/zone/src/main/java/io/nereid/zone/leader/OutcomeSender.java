@@ -85,8 +85,7 @@ final class OutcomeSender implements Link.CreditListener {
       case Decision.Skipped.SEQUENCE_TAKEN -> onSequenceTaken.accept(request);
       case Decision.Skipped.UNKNOWN_CHANNEL -> request.failUnknownChannel(false);
       case Decision.Skipped.UNKNOWN_PRIOR_STATE -> request.failUnknownPriorState();
-      case Decision.Skipped.GRANT_ABSENT ->
-          {
+      case Decision.Skipped.GRANT_ABSENT -> {
         if (!grantGate.tryReject(request)) {
           throw new IllegalStateException("an absent grant is logged: " + request.terms());
         }

@@ -76,7 +76,8 @@ final class Round {
                     ErrorCode.BAD_SIGNATURE,
                     "transfer.signature is not a signature of "
                         + request.terms().sender()
-                        + (request.terms().grantId() == null ? "" : ", through transfer.grants,") + " on transfer.terms"));
+                        + (request.terms().grantId() == null ? "" : ", through transfer.grants,")
+                        + " on transfer.terms"));
           }
         });
   }

@@ -1,11 +1,11 @@
 package io.nereid.zone.leader;
 
-import io.nereid.zone.state.GrantOrder;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ExecutionRules;
+import io.nereid.zone.state.GrantOrder;
 import io.nereid.zone.state.ZoneBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -114,7 +114,7 @@ final class Sequencer {
         && (admission.getQueueLength() > 0
             || (reads.hasReads() && uncommitted.isEmpty())
             || revocations.hasInput()
-|| orders.hasInput()
+            || orders.hasInput()
             || ledger.hasInput()
             || links.hasArrivals()
             || (loop.nanoTime() - lastStartNanos >= CONFIRMATION_DELAY.toNanos()
@@ -170,7 +170,7 @@ final class Sequencer {
 
     if (requests.isEmpty()
         && accepted.isEmpty()
-&& grantOrders.isEmpty()
+        && grantOrders.isEmpty()
         && verified.arrivals.isEmpty()
         && verified.confirmations.isEmpty()
         && !ledger.hasInput()) {
@@ -194,7 +194,8 @@ final class Sequencer {
             verified.confirmations,
             requests.stream().map(request -> request.submission).toList(),
             Admission.listRefusals(requests),
-            accepted, grantOrders);
+            accepted,
+            grantOrders);
     return addProposal(batch, requests);
   }
 

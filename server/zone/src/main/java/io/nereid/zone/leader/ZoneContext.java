@@ -1,14 +1,14 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.api.Permissions;
-import java.util.function.Supplier;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * What every part of a zone's replica shares for the life of its process.

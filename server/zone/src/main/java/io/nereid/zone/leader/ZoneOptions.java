@@ -17,7 +17,11 @@ import io.nereid.zone.state.ExecutionRules;
  *     release in the simulation
  */
 public record ZoneOptions(
-    SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, int maxGrants, ExecutionRules maxRules) {
+    SnapshotPolicy snapshots,
+    long entriesPerUpload,
+    int maxChannels,
+    int maxGrants,
+    ExecutionRules maxRules) {
   public static final int DEFAULT_MAX_GRANTS = 500_000;
 
   public static final ZoneOptions DEFAULT =
@@ -32,7 +36,8 @@ public record ZoneOptions(
     Ranges.require("max_grants", maxGrants, 0, 100_000_000);
   }
 
-  public ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
+  public ZoneOptions(
+      SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
     this(snapshots, entriesPerUpload, maxChannels, DEFAULT_MAX_GRANTS, maxRules);
   }
 

@@ -1,7 +1,6 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.ChainName;
-import io.nereid.protocol.api.GrantList;
 import io.nereid.peer.api.ChannelHistory;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.api.Reply;
@@ -13,6 +12,7 @@ import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.SignedSearch;
@@ -160,7 +160,9 @@ public final class ZoneReads {
   }
 
   public void listGrants(Address channel, Reply<GrantList> reply) {
-    barrier.addRead(() -> state.getGrants(channel.key()).toList(createView(channel).zoneTime()), replies.track(reply)::succeed);
+    barrier.addRead(
+        () -> state.getGrants(channel.key()).toList(createView(channel).zoneTime()),
+        replies.track(reply)::succeed);
   }
 
   public void readTitleProof(Address channel, Reply<TitleProof> reply) {

@@ -1,11 +1,10 @@
 package io.nereid.zone.replica;
 
-import io.nereid.protocol.api.Permissions;
-import java.util.function.Supplier;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.watchtower.JournalBackfill;
 import io.nereid.peer.watchtower.ReleaseJournal;
 import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** What the zones of a group replica share for the life of its process. */
 public record GroupContext(

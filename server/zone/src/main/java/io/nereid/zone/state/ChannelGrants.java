@@ -65,8 +65,11 @@ public record ChannelGrants(
 
   /** Returns what a reader sees at {@code time}. */
   public GrantList toList(long time) {
-    return new GrantList(lastNumber + 1, withoutExpired(time).grants.stream().map(it -> it.advanceTo(time)).toList(),
-        policy == null ? null : policy.advanceTo(time), time);
+    return new GrantList(
+        lastNumber + 1,
+        withoutExpired(time).grants.stream().map(it -> it.advanceTo(time)).toList(),
+        policy == null ? null : policy.advanceTo(time),
+        time);
   }
 
   boolean isFrozen() {

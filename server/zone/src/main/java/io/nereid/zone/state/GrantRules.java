@@ -133,8 +133,7 @@ final class GrantRules {
       return new OrderDecision.Redundant();
     }
     if (!isAuthorized(terms.signer(), grant)) {
-      return reject(
-          "signer %s cannot end grant %s", terms.signer(), terms.grantId());
+      return reject("signer %s cannot end grant %s", terms.signer(), terms.grantId());
     }
     long priorNumber = grant == null ? row.lastNumber() : grant.terms().number() - 1;
     if (terms.number() != priorNumber + 1) {

@@ -1,42 +1,45 @@
 package io.nereid.zone.state;
 
-import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.core.Address;
-import org.junit.jupiter.api.AfterEach;
-import io.nereid.protocol.api.ApiError;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.nereid.protocol.block.Entry;
-import java.util.function.Function;
-import io.nereid.protocol.grant.Grant;
-import io.nereid.protocol.grant.GrantChain;
-import io.nereid.protocol.grant.GrantRevocation;
-import io.nereid.protocol.core.Hash;
-import java.util.stream.IntStream;
-import io.nereid.protocol.ledger.LedgerEvent;
-import io.nereid.protocol.grant.Limits;
-import java.util.List;
-import java.util.function.LongSupplier;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.nereid.protocol.grant.PolicyOrder;
-import io.nereid.protocol.block.RefusalReason;
-import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.core.SigningKey;
-import java.util.stream.Stream;
-import io.nereid.protocol.api.Submission;
-import org.junit.jupiter.api.Test;
-import io.nereid.protocol.channel.Totals;
-import io.nereid.protocol.channel.Transfer;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.nereid.protocol.grant.Grant.Kind.DEVICE;
-import static io.nereid.protocol.grant.Grant.Kind.HOLD;
-import static io.nereid.protocol.grant.Grant.Kind.MANDATE;
 import static io.nereid.protocol.block.RefusalReason.GRANT_INACTIVE;
 import static io.nereid.protocol.block.RefusalReason.GRANT_LIMIT;
 import static io.nereid.protocol.block.RefusalReason.INSUFFICIENT_FUNDS;
 import static io.nereid.protocol.block.RefusalReason.POLICY_LIMIT;
+import static io.nereid.protocol.grant.Grant.Kind.DEVICE;
+import static io.nereid.protocol.grant.Grant.Kind.HOLD;
+import static io.nereid.protocol.grant.Grant.Kind.MANDATE;
 import static io.nereid.zone.state.Decision.Skipped.GRANT_ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
 
-/** The rules of grants and policies. After each test, a replay and a snapshot give the same state. */
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.block.RefusalReason;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Totals;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.grant.Grant;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.ledger.LedgerEvent;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The rules of grants and policies. After each test, a replay and a snapshot give the same state.
+ */
 class GrantRulesTest {
   private static final String DEBITED = "debited";
   private static final String LOGGED = "logged";
@@ -52,14 +55,24 @@ class GrantRulesTest {
 
   @AfterEach
   void checkReplayAndSnapshot() {
-    ZoneStateMachine replayed = new ZoneStateMachine(ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.createInitial(ZoneFixture.GENESIS, 0), 2);
+    ZoneStateMachine replayed =
+        new ZoneStateMachine(
+            ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.createInitial(ZoneFixture.GENESIS, 0), 2);
     zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
-    assertThat(replayed.getState().computeDigest()).isEqualTo(zone.machine.getState().computeDigest());
+    assertThat(replayed.getState().computeDigest())
+        .isEqualTo(zone.machine.getState().computeDigest());
     try (ZoneSnapshot snapshot = zone.machine.takeSnapshot()) {
-      ZoneStateMachine restored = new ZoneStateMachine(ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()), 3);
+      ZoneStateMachine restored =
+          new ZoneStateMachine(
+              ZoneFixture.GENESIS,
+              0,
+              0,
+              ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()),
+              3);
       assertThat(restored.computeDigest()).isEqualTo(zone.machine.computeDigest());
       assertThat(restored.getState().getGrants(alice.address.key())).isEqualTo(getRow());
-      assertThat(restored.getState().grants.getSharedGrantCount()).isEqualTo(zone.machine.getState().grants.getSharedGrantCount());
+      assertThat(restored.getState().grants.getSharedGrantCount())
+          .isEqualTo(zone.machine.getState().grants.getSharedGrantCount());
     }
   }
 
@@ -67,12 +80,14 @@ class GrantRulesTest {
   void deviceSpendsEachPeriodsLimitAndNothingCarriesOver() {
     Grantee phone = addGrant(DEVICE, null, new Limits(60, 100, PERIOD));
 
-    assertThat(List.of(pay(phone, 60), pay(phone, 41), pay(phone, 40), pay(phone, 1))).containsExactly(DEBITED, GRANT_LIMIT, DEBITED, GRANT_LIMIT);
+    assertThat(List.of(pay(phone, 60), pay(phone, 41), pay(phone, 40), pay(phone, 1)))
+        .containsExactly(DEBITED, GRANT_LIMIT, DEBITED, GRANT_LIMIT);
     assertThat(pay(null, 200)).isEqualTo(DEBITED);
     zone.time += PERIOD - 1;
     assertThat(pay(phone, 1)).isEqualTo(GRANT_LIMIT);
     zone.time += 1 + 3 * PERIOD;
-    assertThat(List.of(pay(phone, 60), pay(phone, 40), pay(phone, 1))).containsExactly(DEBITED, DEBITED, GRANT_LIMIT);
+    assertThat(List.of(pay(phone, 60), pay(phone, 40), pay(phone, 1)))
+        .containsExactly(DEBITED, DEBITED, GRANT_LIMIT);
   }
 
   @Test
@@ -100,7 +115,9 @@ class GrantRulesTest {
 
     assertThat(revoke(phone, alice.key)).isEqualTo(LOGGED);
 
-    assertThat(zone.blocks.getLast().getEntry(0)).extracting(it -> ((Entry.GrantRevoked) it).device()).isEqualTo(phone.key.getPublicKey());
+    assertThat(zone.blocks.getLast().getEntry(0))
+        .extracting(it -> ((Entry.GrantRevoked) it).device())
+        .isEqualTo(phone.key.getPublicKey());
     assertThat(revoke(phone, alice.key)).isEqualTo("redundant");
     assertThat(logGrant(phone)).contains("has ended");
     zone.time += PERIOD;
@@ -123,17 +140,26 @@ class GrantRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DEVICE, true, false, false", "MANDATE, true, true, true", "HOLD, false, false, true"})
-  void onlyTheKindsSignersEndAGrant(Grant.Kind kind, boolean byOwner, boolean byDevice, boolean byGrantee) {
+  @CsvSource({
+    "DEVICE, true, false, false",
+    "MANDATE, true, true, true",
+    "HOLD, false, false, true"
+  })
+  void onlyTheKindsSignersEndAGrant(
+      Grant.Kind kind, boolean byOwner, boolean byDevice, boolean byGrantee) {
     Limits limits = new Limits(1, 1, 0);
     Grantee phone = addGrant(DEVICE, null, limits);
     Grantee otherPayee = addGrant(MANDATE, null, limits);
-    List<Function<Grantee, SigningKey>> signers = List.of(_ -> alice.key, _ -> phone.key, Grantee::key, _ -> otherPayee.key);
+    List<Function<Grantee, SigningKey>> signers =
+        List.of(_ -> alice.key, _ -> phone.key, Grantee::key, _ -> otherPayee.key);
 
-    assertThat(signers.stream().map(signer -> {
-          Grantee grantee = addGrant(kind, null, limits);
-          return revoke(grantee, signer.apply(grantee)).equals(LOGGED);
-        }))
+    assertThat(
+            signers.stream()
+                .map(
+                    signer -> {
+                      Grantee grantee = addGrant(kind, null, limits);
+                      return revoke(grantee, signer.apply(grantee)).equals(LOGGED);
+                    }))
         .containsExactly(byOwner, byDevice, byGrantee, false);
   }
 
@@ -143,20 +169,25 @@ class GrantRulesTest {
     Grantee mandate = addGrant(MANDATE, phone, new Limits(80, 80, PERIOD));
     Grantee hold = addGrant(HOLD, phone, new Limits(30, 30, 0));
 
-    assertThat(List.of(pay(mandate, 71), pay(mandate, 70), pay(phone, 1))).containsExactly(GRANT_LIMIT, DEBITED, GRANT_LIMIT);
+    assertThat(List.of(pay(mandate, 71), pay(mandate, 70), pay(phone, 1)))
+        .containsExactly(GRANT_LIMIT, DEBITED, GRANT_LIMIT);
     assertThat(logGrant(signGrant(HOLD, phone, new Limits(1, 1, 0), 4))).startsWith("grant_limit");
     revoke(phone, alice.key);
 
-    assertThat(List.of(pay(mandate, 1), pay(hold, 30), pay(hold, 1))).containsExactly(GRANT_ABSENT, DEBITED, GRANT_ABSENT);
-    assertThat(logGrant(signGrant(MANDATE, phone, new Limits(1, 1, 0), 4))).contains("is not a device");
+    assertThat(List.of(pay(mandate, 1), pay(hold, 30), pay(hold, 1)))
+        .containsExactly(GRANT_ABSENT, DEBITED, GRANT_ABSENT);
+    assertThat(logGrant(signGrant(MANDATE, phone, new Limits(1, 1, 0), 4)))
+        .contains("is not a device");
   }
 
   @Test
   void holdReservesItsRemainderUntilItExpires() {
     Grantee hold = addGrant(HOLD, null, new Limits(900, 900, 0));
 
-    assertThat(logGrant(signGrant(HOLD, null, new Limits(101, 101, 0), 2))).startsWith("insufficient_funds");
-    assertThat(List.of(pay(null, 101), pay(null, 100), pay(hold, 500), pay(hold, 401), pay(null, 1)))
+    assertThat(logGrant(signGrant(HOLD, null, new Limits(101, 101, 0), 2)))
+        .startsWith("insufficient_funds");
+    assertThat(
+            List.of(pay(null, 101), pay(null, 100), pay(hold, 500), pay(hold, 401), pay(null, 1)))
         .containsExactly(INSUFFICIENT_FUNDS, DEBITED, DEBITED, GRANT_LIMIT, INSUFFICIENT_FUNDS);
     zone.time += LIFETIME + 1;
     assertThat(pay(null, 400)).isEqualTo(DEBITED);
@@ -168,7 +199,10 @@ class GrantRulesTest {
     Submission owners = alice.sign(shop.address, 1);
     Channel channel = zone.machine.getState().getChannel(alice.address);
 
-    assertThat(zone.submit(signAs(mandate, alice.sign(shop.address, 1, 1, channel.stateHash(), Totals.ZERO)))).isEqualTo(RefusalReason.INVALID_TOTALS);
+    assertThat(
+            zone.submit(
+                signAs(mandate, alice.sign(shop.address, 1, 1, channel.stateHash(), Totals.ZERO))))
+        .isEqualTo(RefusalReason.INVALID_TOTALS);
     assertThat(zone.submit(owners)).isEqualTo(DEBITED);
   }
 
@@ -198,9 +232,11 @@ class GrantRulesTest {
     Grantee phone = addGrant(DEVICE, null, limits);
     Grantee hold = addGrant(HOLD, null, limits);
 
-    zone.consumeLedgerBlock(new LedgerEvent.ExitPaid(alice.address, Int128.of(1), Int128.ZERO, Int128.of(1)));
+    zone.consumeLedgerBlock(
+        new LedgerEvent.ExitPaid(alice.address, Int128.of(1), Int128.ZERO, Int128.of(1)));
 
-    assertThat(List.of(pay(phone, 1), pay(hold, 1))).containsExactly(RefusalReason.CHANNEL_EXITING, GRANT_ABSENT);
+    assertThat(List.of(pay(phone, 1), pay(hold, 1)))
+        .containsExactly(RefusalReason.CHANNEL_EXITING, GRANT_ABSENT);
     assertThat(logGrant(signGrant(DEVICE, null, limits, 3))).contains("has an exit");
     assertThat(revoke(phone, alice.key)).isEqualTo(LOGGED);
   }
@@ -212,8 +248,14 @@ class GrantRulesTest {
 
     assertThat(setPolicy(alice, 1, true, null)).isEqualTo(LOGGED);
 
-    assertThat(List.of(pay(null, 1), pay(phone, 1), zone.submit(alice.sign(Address.ofLedgerAccount(alice.address.key()), 100)))).containsOnly(RefusalReason.CHANNEL_FROZEN);
-    assertThat(logGrant(signGrant(HOLD, null, new Limits(1, 1, 0), 2))).startsWith("channel_frozen");
+    assertThat(
+            List.of(
+                pay(null, 1),
+                pay(phone, 1),
+                zone.submit(alice.sign(Address.ofLedgerAccount(alice.address.key()), 100))))
+        .containsOnly(RefusalReason.CHANNEL_FROZEN);
+    assertThat(logGrant(signGrant(HOLD, null, new Limits(1, 1, 0), 2)))
+        .startsWith("channel_frozen");
     assertThat(zone.submit(shop.sign(alice.address, 5))).isEqualTo(DEBITED);
     assertThat(revoke(phone, alice.key)).isEqualTo(LOGGED);
     assertThat(setPolicy(alice, 1, true, null)).isEqualTo("redundant");
@@ -229,7 +271,8 @@ class GrantRulesTest {
     Limits limits = new Limits(60, 100, PERIOD);
     setPolicy(alice, 1, false, limits);
 
-    assertThat(List.of(pay(null, 61), pay(null, 60), pay(phone, 41), pay(phone, 40))).containsExactly(POLICY_LIMIT, DEBITED, POLICY_LIMIT, DEBITED);
+    assertThat(List.of(pay(null, 61), pay(null, 60), pay(phone, 41), pay(phone, 40)))
+        .containsExactly(POLICY_LIMIT, DEBITED, POLICY_LIMIT, DEBITED);
     setPolicy(alice, 2, false, limits);
     assertThat(pay(null, 1)).isEqualTo(POLICY_LIMIT);
     setPolicy(alice, 3, false, new Limits(50, 50, PERIOD));
@@ -251,10 +294,28 @@ class GrantRulesTest {
     List<ZoneFixture.Owner> owners = Stream.generate(() -> zone.createOwner(0)).limit(300).toList();
     for (ZoneFixture.Owner owner : owners) {
       zone.submit(alice.sign(owner.address, 1));
-      Grant.Terms terms = new Grant.Terms(ZoneFixture.NETWORK_ID, owner.address, 1, DEVICE, shop.address.key(), null, null, zone.time, 0, zone.time, new Limits(1, 1, 0), "");
+      Grant.Terms terms =
+          new Grant.Terms(
+              ZoneFixture.NETWORK_ID,
+              owner.address,
+              1,
+              DEVICE,
+              shop.address.key(),
+              null,
+              null,
+              zone.time,
+              0,
+              zone.time,
+              new Limits(1, 1, 0),
+              "");
       zone.submitOrder(new GrantOrder.Register(new GrantChain(terms.sign(owner.key), null), 0));
     }
-    LongSupplier remaining = () -> owners.stream().filter(it -> !zone.machine.getState().getGrants(it.address.key()).grants().isEmpty()).count();
+    LongSupplier remaining =
+        () ->
+            owners.stream()
+                .filter(
+                    it -> !zone.machine.getState().getGrants(it.address.key()).grants().isEmpty())
+                .count();
     zone.time++;
 
     pay(null, 1);
@@ -272,11 +333,18 @@ class GrantRulesTest {
     Hash fingerprint = state.computeFingerprint();
     ChannelGrants row = getRow();
     try (ZoneSnapshot snapshot = zone.machine.takeSnapshot()) {
-      state.grants.update(0, it -> it.withDebit(signAs(phone, alice.sign(shop.address, 1)).terms(), zone.time));
+      state.grants.update(
+          0, it -> it.withDebit(signAs(phone, alice.sign(shop.address, 1)).terms(), zone.time));
 
       assertThat(state.computeDigest()).isNotEqualTo(digest);
       assertThat(state.computeFingerprint()).isNotEqualTo(fingerprint);
-      zone.machine = new ZoneStateMachine(ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()), 3);
+      zone.machine =
+          new ZoneStateMachine(
+              ZoneFixture.GENESIS,
+              0,
+              0,
+              ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()),
+              3);
     }
     assertThat(getRow()).isEqualTo(row);
   }
@@ -294,9 +362,25 @@ class GrantRulesTest {
   /** The owner signs it if {@code device} is null. */
   private Grantee signGrant(Grant.Kind kind, Grantee device, Limits limits, long number) {
     SigningKey key = SigningKey.generate(zone.random);
-    Grant.Terms terms = new Grant.Terms(ZoneFixture.NETWORK_ID, alice.address, number, kind, key.getPublicKey(), kind == DEVICE ? null : shop.address,
-        device == null ? null : device.grants.terms().computeId(), zone.time + PERIOD, zone.time, zone.time + LIFETIME, limits, "");
-    return new Grantee(key, device == null ? new GrantChain(terms.sign(alice.key), null) : new GrantChain(terms.sign(device.key), device.grants.grant()));
+    Grant.Terms terms =
+        new Grant.Terms(
+            ZoneFixture.NETWORK_ID,
+            alice.address,
+            number,
+            kind,
+            key.getPublicKey(),
+            kind == DEVICE ? null : shop.address,
+            device == null ? null : device.grants.terms().computeId(),
+            zone.time + PERIOD,
+            zone.time,
+            zone.time + LIFETIME,
+            limits,
+            "");
+    return new Grantee(
+        key,
+        device == null
+            ? new GrantChain(terms.sign(alice.key), null)
+            : new GrantChain(terms.sign(device.key), device.grants.grant()));
   }
 
   private String logGrant(Grantee grantee) {
@@ -304,12 +388,22 @@ class GrantRulesTest {
   }
 
   private String revoke(Grantee grantee, SigningKey signer) {
-    return describeDecision(new GrantOrder.Revoke(GrantRevocation.sign(grantee.grants.terms(), signer)));
+    return describeDecision(
+        new GrantOrder.Revoke(GrantRevocation.sign(grantee.grants.terms(), signer)));
   }
 
   private String setPolicy(ZoneFixture.Owner owner, long number, boolean isFrozen, Limits limits) {
     SigningKey key = ZoneFixture.ZONE_KEY;
-    return describeDecision(new GrantOrder.SetPolicy(new PolicyOrder.Terms(ZoneFixture.NETWORK_ID, owner.address, number, key.getPublicKey(), isFrozen, limits).sign(key)));
+    return describeDecision(
+        new GrantOrder.SetPolicy(
+            new PolicyOrder.Terms(
+                    ZoneFixture.NETWORK_ID,
+                    owner.address,
+                    number,
+                    key.getPublicKey(),
+                    isFrozen,
+                    limits)
+                .sign(key)));
   }
 
   private String describeDecision(GrantOrder order) {
@@ -327,7 +421,11 @@ class GrantRulesTest {
   }
 
   private static Submission signAs(Grantee grantee, Submission plain) {
-    Transfer terms = plain.terms().withExtension(new Transfer.Extension(grantee.grants.terms().computeId(), null)).withOpening(plain.opening());
+    Transfer terms =
+        plain
+            .terms()
+            .withExtension(new Transfer.Extension(grantee.grants.terms().computeId(), null))
+            .withOpening(plain.opening());
     return new Submission(SignedTransfer.sign(terms, grantee.key, grantee.grants), plain.opening());
   }
 }

@@ -122,7 +122,10 @@ final class ZoneFixture {
   }
 
   OrderDecision submitOrder(GrantOrder order) {
-    return execute(null, null, List.of(), List.of(), List.of(order)).orderResults().getFirst().decision();
+    return execute(null, null, List.of(), List.of(), List.of(order))
+        .orderResults()
+        .getFirst()
+        .decision();
   }
 
   void deliver(DebitSegment... segments) {
@@ -141,8 +144,12 @@ final class ZoneFixture {
     return execute(header, update, arrivals, submissions, List.of());
   }
 
-  private ZoneStateMachine.Result execute(SignedLedgerHeader header, Batch.LedgerUpdate update, List<DebitSegment> arrivals,
-      List<Submission> submissions, List<GrantOrder> orders) {
+  private ZoneStateMachine.Result execute(
+      SignedLedgerHeader header,
+      Batch.LedgerUpdate update,
+      List<DebitSegment> arrivals,
+      List<Submission> submissions,
+      List<GrantOrder> orders) {
     ZoneStateMachine.Result result =
         machine.execute(
             new Batch(
@@ -157,7 +164,9 @@ final class ZoneFixture {
                 arrivals,
                 List.of(),
                 submissions,
-                List.of(), List.of(), orders));
+                List.of(),
+                List.of(),
+                orders));
     result.blocks().forEach(block -> blocks.add(block.sign(ZONE_KEY)));
     return result;
   }

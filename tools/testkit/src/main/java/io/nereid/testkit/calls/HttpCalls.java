@@ -1,18 +1,11 @@
 package io.nereid.testkit.calls;
 
-import java.time.Duration;
-import io.nereid.protocol.grant.Grant;
-import io.nereid.protocol.grant.GrantChain;
-import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.protocol.api.GrantList;
-import io.nereid.protocol.grant.GrantRevocation;
-import java.util.function.IntFunction;
-import io.nereid.protocol.grant.Limits;
 import io.nereid.client.Signer;
 import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CreditPage;
+import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
@@ -20,6 +13,11 @@ import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.grant.Grant;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.calls.CallFixture.Account;
 import java.net.URI;
@@ -28,9 +26,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -71,14 +71,49 @@ final class HttpCalls implements AutoCloseable {
     String leader = findLeaderUrl(CallFixture.ZONE);
     long expiresAt = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
     int count = GrantCalls.DEVICE_COUNT;
-    IntFunction<Grant.Terms> terms = index -> new Grant.Terms(signer.networkId(), signer.address(), index + 1L, Grant.Kind.DEVICE,
-        CallFixture.deriveAddress(CallFixture.ZONE, index).key(), null, null, expiresAt, 0, expiresAt, new Limits(1, 1, 0), "phone");
-    timeCall("add a device", 0, count,
-        index -> fetchJson(createPost(leader + "/v1/grants", new GrantChain(terms.apply(index).sign(signer.key()), null)), GrantEvidence.class));
+    IntFunction<Grant.Terms> terms =
+        index ->
+            new Grant.Terms(
+                signer.networkId(),
+                signer.address(),
+                index + 1L,
+                Grant.Kind.DEVICE,
+                CallFixture.deriveAddress(CallFixture.ZONE, index).key(),
+                null,
+                null,
+                expiresAt,
+                0,
+                expiresAt,
+                new Limits(1, 1, 0),
+                "phone");
+    timeCall(
+        "add a device",
+        0,
+        count,
+        index ->
+            fetchJson(
+                createPost(
+                    leader + "/v1/grants",
+                    new GrantChain(terms.apply(index).sign(signer.key()), null)),
+                GrantEvidence.class));
     HttpRequest.Builder list = authorizeRequests(owner).apply("/grants");
-    timeCall("list devices", 0, SAMPLE_COUNT, _ -> CallTimer.requireEqual("the grant count", fetchJson(list, GrantList.class).grants().size(), count));
-    timeCall("revoke a device", 0, count,
-        index -> fetchJson(createPost(leader + "/v1/grant-revocations", GrantRevocation.sign(terms.apply(index), signer.key())), GrantRevocation.class));
+    timeCall(
+        "list devices",
+        0,
+        SAMPLE_COUNT,
+        _ ->
+            CallTimer.requireEqual(
+                "the grant count", fetchJson(list, GrantList.class).grants().size(), count));
+    timeCall(
+        "revoke a device",
+        0,
+        count,
+        index ->
+            fetchJson(
+                createPost(
+                    leader + "/v1/grant-revocations",
+                    GrantRevocation.sign(terms.apply(index), signer.key())),
+                GrantRevocation.class));
   }
 
   void timeAudit() {
@@ -166,7 +201,9 @@ final class HttpCalls implements AutoCloseable {
   }
 
   private static HttpRequest.Builder createPost(String url, Object body) {
-    return HttpRequest.newBuilder(URI.create(url)).header("content-type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(body)));
+    return HttpRequest.newBuilder(URI.create(url))
+        .header("content-type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(body)));
   }
 
   private String findLeaderUrl(int zone) {

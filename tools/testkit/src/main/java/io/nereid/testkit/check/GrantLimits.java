@@ -1,17 +1,17 @@
 package io.nereid.testkit.check;
 
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
-import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.grant.Limits;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.nereid.protocol.core.Int128;
-import io.nereid.protocol.grant.Limits;
 import java.util.Map;
 import java.util.Set;
-import io.nereid.protocol.channel.Transfer;
 
 /**
  * No released debit exceeds its grant, its grant's device or its channel's policy, or follows its
@@ -33,7 +33,9 @@ final class GrantLimits extends Invariant {
     super("Grants", history);
   }
 
-  /** The channel had {@code sequence} at some time after the revocation of {@code grantId} returned. */
+  /**
+   * The channel had {@code sequence} at some time after the revocation of {@code grantId} returned.
+   */
   void recordEnd(Hash grantId, long sequence) {
     endSequenceByGrant.merge(grantId, sequence, Math::min);
     checkEnd(grantId);
@@ -66,7 +68,12 @@ final class GrantLimits extends Invariant {
   private void checkGrant(Grant.Terms grant, DebitEvidence debit) {
     Hash id = grant.computeId();
     long time = debit.inclusion().header().time();
-    require(grant.startsAt() <= time && time <= grant.expiresAt(), "%s was signed at %d, outside %s", debit.terms(), time, grant);
+    require(
+        grant.startsAt() <= time && time <= grant.expiresAt(),
+        "%s was signed at %d, outside %s",
+        debit.terms(),
+        time,
+        grant);
     addDebit(id, grant.limits(), grant.startsAt(), debit);
     lastSequenceByGrant.merge(id, debit.terms().sequence(), Math::max);
     checkEnd(id);
@@ -75,10 +82,17 @@ final class GrantLimits extends Invariant {
   private void addDebit(Object subject, Limits limits, long origin, DebitEvidence debit) {
     long amount = debit.terms().amount();
     long time = debit.inclusion().header().time();
-    Period period = new Period(subject, limits.periodMillis() == 0 ? 0 : (time - origin) / limits.periodMillis());
+    Period period =
+        new Period(
+            subject, limits.periodMillis() == 0 ? 0 : (time - origin) / limits.periodMillis());
     Int128 spent = spentByPeriod.merge(period, Int128.of(amount), Int128::add);
-    require(amount <= limits.paymentLimit() && !spent.isGreaterThan(Int128.of(limits.periodLimit())),
-        "a debit of %d brings %s to %s, above %s", amount, period, spent, limits);
+    require(
+        amount <= limits.paymentLimit() && !spent.isGreaterThan(Int128.of(limits.periodLimit())),
+        "a debit of %d brings %s to %s, above %s",
+        amount,
+        period,
+        spent,
+        limits);
   }
 
   private void checkEnd(Hash grantId) {

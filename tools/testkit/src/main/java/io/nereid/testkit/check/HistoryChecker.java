@@ -1,6 +1,5 @@
 package io.nereid.testkit.check;
 
-import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
@@ -30,6 +29,7 @@ import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.ledger.LedgerBlock;
 import io.nereid.testkit.check.TransferTable.Flag;
 import java.util.List;

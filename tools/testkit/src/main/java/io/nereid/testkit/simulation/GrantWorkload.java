@@ -1,54 +1,55 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.protocol.core.Address;
-import java.util.ArrayList;
-import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.rpc.ChannelReader;
-import io.nereid.protocol.api.ChannelView;
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.runtime.disk.Disk;
-import java.time.Duration;
 import io.nereid.client.rpc.FeedCursor;
 import io.nereid.client.rpc.Futures;
-import io.nereid.protocol.grant.Grant;
-import io.nereid.protocol.grant.GrantChain;
 import io.nereid.client.rpc.GrantClient;
-import io.nereid.protocol.core.Hash;
-import java.util.HashMap;
-import io.nereid.simulator.Host;
-import io.nereid.protocol.grant.Limits;
-import java.util.List;
-import java.util.Map;
 import io.nereid.client.rpc.NetworkClient;
-import io.nereid.protocol.api.Outcome;
-import io.nereid.client.wallet.Payment;
-import io.nereid.client.wallet.PaymentResult;
-import io.nereid.protocol.evidence.ProvenBlock;
-import java.util.random.RandomGenerator;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.ServiceClient;
-import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.core.SigningKey;
-import io.nereid.protocol.channel.StateOpening;
+import io.nereid.client.wallet.AsyncWallet;
+import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.UnconfirmedEvidenceException;
+import io.nereid.protocol.evidence.DebitEvidence;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.Grant;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.disk.Disk;
+import io.nereid.simulator.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /**
  * The devices of one channel. Each has the SDK's wallet, and a thief with a copy of its key who
- * knows the channel's head. The owner adds and revokes them, and a compliance key freezes and limits
- * the channel. The checker's {@code GrantLimits} adds up what the zone signs.
+ * knows the channel's head. The owner adds and revokes them, and a compliance key freezes and
+ * limits the channel. The checker's {@code GrantLimits} adds up what the zone signs.
  */
 final class GrantWorkload {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long LIFETIME_MILLIS = 3_000;
   private static final int MAX_DEVICES = 6;
-  private static final Limits POLICY_LIMITS = new Limits(Wallets.DEPOSIT / 12, Wallets.DEPOSIT / 5, 1_500);
+  private static final Limits POLICY_LIMITS =
+      new Limits(Wallets.DEPOSIT / 12, Wallets.DEPOSIT / 5, 1_500);
 
   private enum Step {
     ADD_DEVICE,
@@ -99,7 +100,8 @@ final class GrantWorkload {
   private int referenceCount;
 
   /** {@code serviceKey} has both roles. */
-  GrantWorkload(RunContext context, ReadCredentials owner, List<Address> channels, SigningKey serviceKey) {
+  GrantWorkload(
+      RunContext context, ReadCredentials owner, List<Address> channels, SigningKey serviceKey) {
     this.context = context;
     this.owner = owner;
     this.recipients = channels.stream().filter(it -> !it.equals(owner.channel())).toList();
@@ -119,12 +121,17 @@ final class GrantWorkload {
       case BURST -> submitBurst(context.drawElement(devices));
       case ABOVE_LIMIT -> {
         Device device = context.drawElement(devices);
-        submitInvalid(device, device.authorization.grant(), device.terms().limits().paymentLimit() + 1);
+        submitInvalid(
+            device, device.authorization.grant(), device.terms().limits().paymentLimit() + 1);
       }
       case FORGED_GRANT -> {
         Device device = context.drawElement(devices);
         SigningKey signer = context.getRandom().nextBoolean() ? device.key : owner.key();
-        submitInvalid(device, createTerms(device.key, device.terms().number(), device.terms().startsAt()).sign(signer), 1);
+        submitInvalid(
+            device,
+            createTerms(device.key, device.terms().number(), device.terms().startsAt())
+                .sign(signer),
+            1);
       }
       case REPLAY_GRANT -> replayGrant(context.drawElement(devices));
       case REVOKE_DEVICE -> revokeDevice(devices.getFirst());
@@ -140,12 +147,23 @@ final class GrantWorkload {
     }
     SigningKey key = SigningKey.generate(context.getRandom());
     observe(
-        network.createReader(owner).listGrants(TIMEOUT)
-            .thenCompose(list -> grants.logGrant(new GrantChain(createTerms(key, list.nextNumber(), list.zoneTime()).sign(owner.key()), null), TIMEOUT)),
+        network
+            .createReader(owner)
+            .listGrants(TIMEOUT)
+            .thenCompose(
+                list ->
+                    grants.logGrant(
+                        new GrantChain(
+                            createTerms(key, list.nextNumber(), list.zoneTime()).sign(owner.key()),
+                            null),
+                        TIMEOUT)),
         evidence -> {
-          DeviceAuthorization authorization = DeviceAuthorization.create(evidence.grants().grant(), owner.key());
+          DeviceAuthorization authorization =
+              DeviceAuthorization.create(evidence.grants().grant(), owner.key());
           Disk directory = host.getDisk().openDirectory("device-" + devices.size());
-          devices.add(new Device(key, authorization, new AsyncWallet(network, directory, authorization, key)));
+          devices.add(
+              new Device(
+                  key, authorization, new AsyncWallet(network, directory, authorization, key)));
           context.coverage().increment("grant.logged");
         });
   }
@@ -154,45 +172,82 @@ final class GrantWorkload {
   private Grant.Terms createTerms(SigningKey key, long number, long time) {
     RandomGenerator random = context.getRandom();
     long paymentLimit = random.nextLong(1, Wallets.DEPOSIT / 50);
-    return new Grant.Terms(network.getNetworkId(), owner.channel(), number, Grant.Kind.DEVICE, key.getPublicKey(), null, null,
-        time + 10_000, time, time + random.nextLong(1_000, 20_000),
-        new Limits(paymentLimit, random.nextLong(paymentLimit, 3 * paymentLimit), random.nextInt(3) * 1_000L), Long.toString(random.nextLong()));
+    return new Grant.Terms(
+        network.getNetworkId(),
+        owner.channel(),
+        number,
+        Grant.Kind.DEVICE,
+        key.getPublicKey(),
+        null,
+        null,
+        time + 10_000,
+        time,
+        time + random.nextLong(1_000, 20_000),
+        new Limits(
+            paymentLimit,
+            random.nextLong(paymentLimit, 3 * paymentLimit),
+            random.nextInt(3) * 1_000L),
+        Long.toString(random.nextLong()));
   }
 
   private void payFromWallets() {
     Device first = devices.getLast();
-    Payment payment = new Payment(context.drawElement(recipients), context.getRandom().nextLong(first.terms().limits().paymentLimit()) + 1, "device/" + ++referenceCount);
+    Payment payment =
+        new Payment(
+            context.drawElement(recipients),
+            context.getRandom().nextLong(first.terms().limits().paymentLimit()) + 1,
+            "device/" + ++referenceCount);
     for (Device device : List.of(first, context.drawElement(devices))) {
       observe(device.wallet.pay(payment, TIMEOUT), this::checkPaidOnce);
     }
   }
 
   private void checkPaidOnce(PaymentResult result) {
-    context.coverage().increment("grant.payment", result.reason() == null ? result.status() : result.reason());
+    context
+        .coverage()
+        .increment("grant.payment", result.reason() == null ? result.status() : result.reason());
     DebitEvidence debit = result.debit();
     if (debit != null) {
       Hash id = debit.transfer().id();
-      require(id.equals(paidTransferIds.computeIfAbsent(result.payment(), _ -> id)), "PaidOnce", "two devices paid " + result.payment());
+      require(
+          id.equals(paidTransferIds.computeIfAbsent(result.payment(), _ -> id)),
+          "PaidOnce",
+          "two devices paid " + result.payment());
     }
   }
 
   private void submitBurst(Device device) {
     String reference = device.isRevoked ? MaliciousWallet.INVALID_REFERENCE : "";
-    readHead(view -> signPipeline(view, device, device.authorization.grant(), device.terms().limits().paymentLimit(), reference, 4).forEach(this::submit));
+    readHead(
+        view ->
+            signPipeline(
+                    view,
+                    device,
+                    device.authorization.grant(),
+                    device.terms().limits().paymentLimit(),
+                    reference,
+                    4)
+                .forEach(this::submit));
   }
 
   private void submitInvalid(Device device, Grant grant, long amount) {
-    readHead(view -> signPipeline(view, device, grant, amount, MaliciousWallet.INVALID_REFERENCE, 1).forEach(this::submit));
+    readHead(
+        view ->
+            signPipeline(view, device, grant, amount, MaliciousWallet.INVALID_REFERENCE, 1)
+                .forEach(this::submit));
   }
 
   private void replayGrant(Device device) {
     boolean wasRevoked = device.isRevoked;
-    observe(grants.logGrant(device.authorization.toChain(), TIMEOUT), _ -> require(!wasRevoked, "GrantReplay", "the zone logged the revoked " + device.terms()));
+    observe(
+        grants.logGrant(device.authorization.toChain(), TIMEOUT),
+        _ -> require(!wasRevoked, "GrantReplay", "the zone logged the revoked " + device.terms()));
   }
 
   private void revokeDevice(Device device) {
     observe(
-        grants.revokeDevice(owner, device.key.getPublicKey(), TIMEOUT)
+        grants
+            .revokeDevice(owner, device.key.getPublicKey(), TIMEOUT)
             .thenCompose(_ -> network.createReader(owner).getView(TIMEOUT)),
         view -> {
           context.checker().recordGrantEnd(device.terms().computeId(), view);
@@ -206,46 +261,65 @@ final class GrantWorkload {
 
   private void readAsDevice(Device device) {
     boolean wasRevoked = device.isRevoked;
-    ReadCredentials credentials = ReadCredentials.ofDelegate(device.authorization.delegation(), device.key);
-    ChannelReader reader = context.getRandom().nextBoolean() ? network.createReader(credentials) : network.createWatchtowerReader(credentials);
-    observe(reader.getEvidence(TIMEOUT), _ -> require(!wasRevoked, "RevokedRead", "a revoked device read " + owner.channel()));
+    ReadCredentials credentials =
+        ReadCredentials.ofDelegate(device.authorization.delegation(), device.key);
+    ChannelReader reader =
+        context.getRandom().nextBoolean()
+            ? network.createReader(credentials)
+            : network.createWatchtowerReader(credentials);
+    observe(
+        reader.getEvidence(TIMEOUT),
+        _ -> require(!wasRevoked, "RevokedRead", "a revoked device read " + owner.channel()));
   }
 
-  /** An order whose call failed may still be logged, so a freeze that is cut short is not checked. */
+  /**
+   * An order whose call failed may still be logged, so a freeze that is cut short is not checked.
+   */
   private void changePolicy() {
     if (isChangingPolicy) {
       return;
     }
     isChangingPolicy = true;
-    CompletableFuture<?> change = !hasPolicyLimits && context.getRandom().nextInt(4) == 0 ? setLimits() : freezeBriefly();
+    CompletableFuture<?> change =
+        !hasPolicyLimits && context.getRandom().nextInt(4) == 0 ? setLimits() : freezeBriefly();
     observe(change.whenComplete((_, _) -> isChangingPolicy = false), _ -> {});
   }
 
   private CompletableFuture<?> setLimits() {
-    return service.setLimits(owner.channel(), POLICY_LIMITS, TIMEOUT)
+    return service
+        .setLimits(owner.channel(), POLICY_LIMITS, TIMEOUT)
         .thenCompose(_ -> network.createReader(owner).getView(TIMEOUT))
-        .thenAccept(view -> {
-          hasPolicyLimits = true;
-          context.checker().recordPolicyLimits(POLICY_LIMITS, view);
-          context.coverage().increment("grant.policy_limits");
-        });
+        .thenAccept(
+            view -> {
+              hasPolicyLimits = true;
+              context.checker().recordPolicyLimits(POLICY_LIMITS, view);
+              context.coverage().increment("grant.policy_limits");
+            });
   }
 
   private CompletableFuture<?> freezeBriefly() {
     ChannelReader reader = network.createReader(owner);
-    return service.setFrozen(owner.channel(), true, TIMEOUT)
+    return service
+        .setFrozen(owner.channel(), true, TIMEOUT)
         .thenCompose(_ -> reader.getView(TIMEOUT))
-        .thenCompose(first -> {
-          submitBurst(devices.getLast());
-          return Futures.delay(network.getLoop(), Duration.ofMillis(100))
-              .thenCompose(_ -> reader.getView(TIMEOUT))
-              .thenAccept(last -> require(last.sequence() == first.sequence(), "Freeze", "the frozen " + first + " became " + last));
-        })
+        .thenCompose(
+            first -> {
+              submitBurst(devices.getLast());
+              return Futures.delay(network.getLoop(), Duration.ofMillis(100))
+                  .thenCompose(_ -> reader.getView(TIMEOUT))
+                  .thenAccept(
+                      last ->
+                          require(
+                              last.sequence() == first.sequence(),
+                              "Freeze",
+                              "the frozen " + first + " became " + last));
+            })
         .thenRun(() -> context.coverage().increment("grant.freezes"))
-        .exceptionally(failure -> {
-          context.requireApiError("a freeze", Futures.unwrap(failure));
-          return null;
-        })
+        .exceptionally(
+            failure -> {
+              context.requireApiError("a freeze", Futures.unwrap(failure));
+              return null;
+            })
         .thenCompose(_ -> service.setFrozen(owner.channel(), false, TIMEOUT.multipliedBy(2)));
   }
 
@@ -256,17 +330,23 @@ final class GrantWorkload {
     }
     isReadingFeed = true;
     CompletableFuture<List<ProvenBlock>> read =
-        service.readBlocks(cursor, TIMEOUT)
-            .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof UnconfirmedEvidenceException
-                ? CompletableFuture.completedFuture(List.of()) : CompletableFuture.failedFuture(failure));
-    observe(read.whenComplete((_, _) -> isReadingFeed = false),
+        service
+            .readBlocks(cursor, TIMEOUT)
+            .exceptionallyCompose(
+                failure ->
+                    Futures.unwrap(failure) instanceof UnconfirmedEvidenceException
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    observe(
+        read.whenComplete((_, _) -> isReadingFeed = false),
         blocks -> {
           blocks.forEach(block -> cursor = cursor.advanceTo(block.getHeader()));
           context.coverage().add("grant.feed_blocks", blocks.size());
         });
   }
 
-  private List<Submission> signPipeline(ChannelView head, Device device, Grant grant, long amount, String reference, int count) {
+  private List<Submission> signPipeline(
+      ChannelView head, Device device, Grant grant, long amount, String reference, int count) {
     List<Submission> pipeline = new ArrayList<>();
     Hash priorHash = head.stateHash();
     Totals totals = head.totals();
@@ -274,9 +354,22 @@ final class GrantWorkload {
       totals = totals.addDebit(amount);
       StateOpening opening = new StateOpening(totals, Hash.generate(context.getRandom()));
       Transfer terms =
-          new Transfer(network.getNetworkId(), owner.channel(), context.drawElement(recipients), amount, head.sequence() + index, priorHash, Hash.ZERO,
-              head.zoneTime() + LIFETIME_MILLIS, reference, grant.terms().computeId(), null).withOpening(opening);
-      pipeline.add(new Submission(SignedTransfer.sign(terms, device.key, new GrantChain(grant, null)), opening));
+          new Transfer(
+                  network.getNetworkId(),
+                  owner.channel(),
+                  context.drawElement(recipients),
+                  amount,
+                  head.sequence() + index,
+                  priorHash,
+                  Hash.ZERO,
+                  head.zoneTime() + LIFETIME_MILLIS,
+                  reference,
+                  grant.terms().computeId(),
+                  null)
+              .withOpening(opening);
+      pipeline.add(
+          new Submission(
+              SignedTransfer.sign(terms, device.key, new GrantChain(grant, null)), opening));
       priorHash = terms.nextStateHash();
     }
     return pipeline;
@@ -284,9 +377,15 @@ final class GrantWorkload {
 
   private void submit(Submission submission) {
     observe(
-        network.getZone(owner.channel().zone()).getServers().postJson("/v1/transfers", submission, Outcome.class, TIMEOUT),
+        network
+            .getZone(owner.channel().zone())
+            .getServers()
+            .postJson("/v1/transfers", submission, Outcome.class, TIMEOUT),
         outcome -> {
-          require(!(outcome instanceof Outcome.Conflict), "HiddenWinner", "a device was shown " + outcome);
+          require(
+              !(outcome instanceof Outcome.Conflict),
+              "HiddenWinner",
+              "a device was shown " + outcome);
           if (outcome instanceof Outcome.Refused refused) {
             context.coverage().increment("grant.refused", refused.reason());
           }
@@ -298,7 +397,11 @@ final class GrantWorkload {
   }
 
   private <T> void observe(CompletableFuture<T> call, Consumer<T> callback) {
-    Futures.observe(network.getLoop(), call, callback, failure -> context.requireApiError("a call about grants", failure));
+    Futures.observe(
+        network.getLoop(),
+        call,
+        callback,
+        failure -> context.requireApiError("a call about grants", failure));
   }
 
   private void require(boolean condition, String invariant, String description) {

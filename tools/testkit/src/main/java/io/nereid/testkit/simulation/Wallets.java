@@ -1,8 +1,8 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.protocol.api.Permissions;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.simulator.Host;
@@ -50,8 +50,17 @@ final class Wallets {
       maliciousWallets.add(new MaliciousWallet(context, addOwner(zone, false), keys, traffic));
     }
     SigningKey serviceKey = SigningKey.generate(context.getRandom());
-    context.cluster().setPermissions(
-        new Permissions(true, Stream.of(Permissions.Role.values()).map(role -> new Permissions.ServiceKey(role.name(), role, serviceKey.getPublicKey())).toList()));
+    context
+        .cluster()
+        .setPermissions(
+            new Permissions(
+                true,
+                Stream.of(Permissions.Role.values())
+                    .map(
+                        role ->
+                            new Permissions.ServiceKey(
+                                role.name(), role, serviceKey.getPublicKey()))
+                    .toList()));
     for (MaliciousWallet wallet : maliciousWallets) {
       grantWorkloads.add(new GrantWorkload(context, wallet.getOwner(), listChannels(), serviceKey));
     }

@@ -65,7 +65,10 @@ public final class ExitScenarios {
             "lost-group",
             "Destroys a triple of servers and rebuilds its zones; then again, and all owners exit.",
             new LostGroup(options)),
-        new Definition("grants", "Devices, a thief's copies and freezes under faults. No limit is exceeded.", new Grants(options)),
+        new Definition(
+            "grants",
+            "Devices, a thief's copies and freezes under faults. No limit is exceeded.",
+            new Grants(options)),
         new Definition(
             "equivocation",
             "A conflicting signature retires a zone's key. Honest evidence cannot.",

@@ -1,47 +1,47 @@
 package io.nereid.testkit.chaos.exit;
 
-import io.nereid.client.wallet.AbandonReason;
-import io.nereid.protocol.core.Address;
-import io.nereid.protocol.api.ApiException;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import io.nereid.protocol.api.ChannelView;
-import io.nereid.testkit.chaos.ChaosRun;
-import io.nereid.cluster.ClusterOptions;
-import java.util.concurrent.CompletableFuture;
-import io.nereid.protocol.grant.DeviceAuthorization;
-import io.nereid.client.wallet.DeviceOptions;
-import java.time.Duration;
-import io.nereid.protocol.block.Entry;
-import io.nereid.protocol.api.ErrorCode;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.nereid.testkit.chaos.fault.Fault;
-import io.nereid.client.rpc.FeedCursor;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.grant.Limits;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.nereid.testkit.chaos.fault.NetworkFaults;
-import io.nereid.runtime.net.NodeId;
-import java.nio.file.Path;
-import io.nereid.client.wallet.PaymentResult;
-import io.nereid.protocol.api.Permissions;
-import io.nereid.testkit.chaos.fault.ProcessFaults;
-import io.nereid.protocol.evidence.ProvenBlock;
-import io.nereid.protocol.core.PublicKey;
-import io.nereid.client.rpc.ReadCredentials;
-import io.nereid.testkit.chaos.fault.Round;
-import io.nereid.testkit.chaos.Scenario;
-import java.security.SecureRandom;
-import io.nereid.client.rpc.ServiceClient;
-import io.nereid.protocol.core.SigningKey;
-import java.util.stream.Stream;
-import io.nereid.protocol.channel.Transfer;
-import io.nereid.testkit.chaos.Waits;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.rpc.FeedCursor;
+import io.nereid.client.rpc.ReadCredentials;
+import io.nereid.client.rpc.ServiceClient;
+import io.nereid.client.wallet.AbandonReason;
+import io.nereid.client.wallet.DeviceOptions;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.cluster.ClusterOptions;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ChannelView;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosRun;
+import io.nereid.testkit.chaos.Scenario;
+import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.chaos.fault.Fault;
+import io.nereid.testkit.chaos.fault.NetworkFaults;
+import io.nereid.testkit.chaos.fault.ProcessFaults;
+import io.nereid.testkit.chaos.fault.Round;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * In each round a phone and a thief's copy of it pay through one fault. The channel is then frozen,
@@ -53,13 +53,15 @@ final class Grants implements Scenario {
   private static final long AMOUNT = 10;
   private static final Limits LIMITS = new Limits(AMOUNT, 20 * AMOUNT, 1_000);
   private static final Duration TIMEOUT = Waits.RECOVERY_TIMEOUT;
-  private static final List<Fault> FAULTS = List.of(ProcessFaults::killLeader, ProcessFaults::loseWatchtower);
+  private static final List<Fault> FAULTS =
+      List.of(ProcessFaults::killLeader, ProcessFaults::loseWatchtower);
 
   private final ExitOptions options;
   private final SigningKey serviceKey = SigningKey.generate(new SecureRandom());
 
   /** A device's wallet, and one that was opened from a copy of its key. */
-  private record Phone(PublicKey key, Hash grantId, Wallet wallet, Wallet copy) implements AutoCloseable {
+  private record Phone(PublicKey key, Hash grantId, Wallet wallet, Wallet copy)
+      implements AutoCloseable {
     @Override
     public void close() {
       try (copy) {
@@ -85,19 +87,35 @@ final class Grants implements Scenario {
   @Override
   public void run(ChaosRun run) {
     run.waitUntilHealthy();
-    ServiceClient service = run.getClients().call(network -> CompletableFuture.completedFuture(new ServiceClient(network, serviceKey)));
+    ServiceClient service =
+        run.getClients()
+            .call(
+                network ->
+                    CompletableFuture.completedFuture(new ServiceClient(network, serviceKey)));
     Address shop = run.getClients().addChannel(1, SigningKey.generate(run.getRandom()));
     try (Wallet owner = Wallets.openNewWallet(run, 0)) {
-      Wallets.requireFinal("the deposit", owner.deposit(run.getCluster().getTreasuryKey(), DEPOSIT, "funds").status());
+      Wallets.requireFinal(
+          "the deposit",
+          owner.deposit(run.getCluster().getTreasuryKey(), DEPOSIT, "funds").status());
       // Nodes that adopt a new topology connect without the proxies, so the partition comes first.
       try (Phone phone = addPhone(run, owner)) {
-        payThroughFault(run, phone, shop, new Round(run, 0, 0, true, run.getRandom()), NetworkFaults::partitionNodes);
+        payThroughFault(
+            run,
+            phone,
+            shop,
+            new Round(run, 0, 0, true, run.getRandom()),
+            NetworkFaults::partitionNodes);
         checkRevocation(run, owner, phone, shop);
       }
       issueServiceKeys(run);
       for (int round = 0; round < FAULTS.size() || !run.isDurationElapsed(); round++) {
         try (Phone phone = addPhone(run, owner)) {
-          payThroughFault(run, phone, shop, new Round(run, 0, round / FAULTS.size(), true, run.getRandom()), FAULTS.get(round % FAULTS.size()));
+          payThroughFault(
+              run,
+              phone,
+              shop,
+              new Round(run, 0, round / FAULTS.size(), true, run.getRandom()),
+              FAULTS.get(round % FAULTS.size()));
           checkFreeze(run, service, phone, shop);
           checkRevocation(run, owner, phone, shop);
         }
@@ -109,13 +127,24 @@ final class Grants implements Scenario {
   }
 
   private void issueServiceKeys(ChaosRun run) {
-    run.getCluster().getDeployment().changePermissions(
-        new Permissions(true, Stream.of(Permissions.Role.values()).map(role -> new Permissions.ServiceKey(role.name(), role, serviceKey.getPublicKey())).toList()));
+    run.getCluster()
+        .getDeployment()
+        .changePermissions(
+            new Permissions(
+                true,
+                Stream.of(Permissions.Role.values())
+                    .map(
+                        role ->
+                            new Permissions.ServiceKey(
+                                role.name(), role, serviceKey.getPublicKey()))
+                    .toList()));
   }
 
   private static Phone addPhone(ChaosRun run, Wallet owner) {
     SigningKey key = SigningKey.generate(run.getRandom());
-    DeviceAuthorization authorization = owner.addDevice(key.getPublicKey(), new DeviceOptions(LIMITS, Duration.ofHours(1), "phone"));
+    DeviceAuthorization authorization =
+        owner.addDevice(
+            key.getPublicKey(), new DeviceOptions(LIMITS, Duration.ofHours(1), "phone"));
     // A wallet's directory is named after its key's own address, so the zones differ.
     List<Wallet> wallets = new ArrayList<>();
     for (int zone = 0; zone < 2; zone++) {
@@ -123,24 +152,32 @@ final class Grants implements Scenario {
       new WalletDirectory(directory).installDevice(authorization);
       wallets.add(Wallets.openWallet(directory));
     }
-    return new Phone(key.getPublicKey(), authorization.grant().terms().computeId(), wallets.getFirst(), wallets.getLast());
+    return new Phone(
+        key.getPublicKey(),
+        authorization.grant().terms().computeId(),
+        wallets.getFirst(),
+        wallets.getLast());
   }
 
   /** Both wallets pay the same references, faster than the limit allows. */
-  private static void payThroughFault(ChaosRun run, Phone phone, Address shop, Round round, Fault fault) {
+  private static void payThroughFault(
+      ChaosRun run, Phone phone, Address shop, Round round, Fault fault) {
     AtomicBoolean isHealed = new AtomicBoolean();
     AtomicLong refusedCount = new AtomicLong();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<CompletableFuture<Void>> payers = new ArrayList<>();
       for (Wallet wallet : List.of(phone.wallet, phone.copy)) {
-        payers.add(CompletableFuture.runAsync(() -> {
-          for (int index = 0; !isHealed.get(); index++) {
-            if (wallet.pay(shop, AMOUNT, phone.grantId + "/" + index).reason() != null) {
-              refusedCount.incrementAndGet();
-              Waits.sleep(Duration.ofMillis(100));
-            }
-          }
-        }, threads));
+        payers.add(
+            CompletableFuture.runAsync(
+                () -> {
+                  for (int index = 0; !isHealed.get(); index++) {
+                    if (wallet.pay(shop, AMOUNT, phone.grantId + "/" + index).reason() != null) {
+                      refusedCount.incrementAndGet();
+                      Waits.sleep(Duration.ofMillis(100));
+                    }
+                  }
+                },
+                threads));
       }
       try {
         fault.inject(round);
@@ -157,20 +194,29 @@ final class Grants implements Scenario {
     Address channel = phone.wallet.getAddress();
     run.getClients().call(_ -> service.setFrozen(channel, true, TIMEOUT));
     PaymentResult result = phone.wallet.pay(shop, AMOUNT, phone.grantId + "/frozen");
-    run.require(result.reason() == AbandonReason.CHANNEL_FROZEN, "Freeze", "a frozen channel's payment ended with " + result);
+    run.require(
+        result.reason() == AbandonReason.CHANNEL_FROZEN,
+        "Freeze",
+        "a frozen channel's payment ended with " + result);
     run.getClients().call(_ -> service.setFrozen(channel, false, TIMEOUT));
   }
 
   private static void checkRevocation(ChaosRun run, Wallet owner, Phone phone, Address shop) {
     owner.revokeDevice(phone.key);
-    run.getChecker().recordGrantEnd(phone.grantId, owner.await(core -> core.getReader().getView(TIMEOUT)));
-    run.require(isDenied(phone.copy::getBalance), "RevokedRead", "a revoked phone read the balance");
+    run.getChecker()
+        .recordGrantEnd(phone.grantId, owner.await(core -> core.getReader().getView(TIMEOUT)));
     run.require(
-        isDenied(() -> {
-          if (phone.copy.pay(shop, AMOUNT, phone.grantId + "/revoked").status() == PaymentResult.Status.NOT_SENT) {
-            throw new ApiException(ErrorCode.UNAUTHORIZED, "the payment was not sent");
-          }
-        }), "RevokedPayment", "a revoked phone's payment got a verdict");
+        isDenied(phone.copy::getBalance), "RevokedRead", "a revoked phone read the balance");
+    run.require(
+        isDenied(
+            () -> {
+              if (phone.copy.pay(shop, AMOUNT, phone.grantId + "/revoked").status()
+                  == PaymentResult.Status.NOT_SENT) {
+                throw new ApiException(ErrorCode.UNAUTHORIZED, "the payment was not sent");
+              }
+            }),
+        "RevokedPayment",
+        "a revoked phone's payment got a verdict");
   }
 
   private static boolean isDenied(Runnable call) {
@@ -182,29 +228,46 @@ final class Grants implements Scenario {
     }
   }
 
-  /** Returns the number of the channel's debits, which the feed must hold in order and once each. */
+  /**
+   * Returns the number of the channel's debits, which the feed must hold in order and once each.
+   */
   private static long checkFeed(ChaosRun run, ServiceClient service, Address channel) {
-    ChannelView view = run.getClients().call(network ->
-        network.createReader(ReadCredentials.ofOwner(0, run.getClients().getKey(channel))).getView(TIMEOUT));
+    ChannelView view =
+        run.getClients()
+            .call(
+                network ->
+                    network
+                        .createReader(ReadCredentials.ofOwner(0, run.getClients().getKey(channel)))
+                        .getView(TIMEOUT));
     List<Transfer> debits = new ArrayList<>();
     for (FeedCursor cursor = FeedCursor.createInitial(0); cursor.height() < view.blockHeight(); ) {
       FeedCursor start = cursor;
       for (ProvenBlock block : run.getClients().call(_ -> service.readBlocks(start, TIMEOUT))) {
         cursor = cursor.advanceTo(block.getHeader());
         for (Entry entry : block.getBlock().entries()) {
-          if (entry instanceof Entry.Debit debit && debit.transfer().terms().sender().equals(channel)) {
+          if (entry instanceof Entry.Debit debit
+              && debit.transfer().terms().sender().equals(channel)) {
             debits.add(debit.transfer().terms());
           }
         }
       }
     }
-    run.require(debits.stream().map(Transfer::sequence).toList().equals(LongStream.rangeClosed(1, view.sequence()).boxed().toList()),
-        "Feed", "the feed has " + debits.size() + " debits, expected the states 1 to " + view.sequence());
-    run.require(debits.stream().map(Transfer::reference).distinct().count() == debits.size(), "PaidOnce", "a reference was paid twice");
+    run.require(
+        debits.stream()
+            .map(Transfer::sequence)
+            .toList()
+            .equals(LongStream.rangeClosed(1, view.sequence()).boxed().toList()),
+        "Feed",
+        "the feed has " + debits.size() + " debits, expected the states 1 to " + view.sequence());
+    run.require(
+        debits.stream().map(Transfer::reference).distinct().count() == debits.size(),
+        "PaidOnce",
+        "a reference was paid twice");
     return debits.size();
   }
 
-  private static void exitWithDeviceEvidence(ChaosRun run, ServiceClient service, Wallet owner, long expected) {
+  private static void exitWithDeviceEvidence(
+      ChaosRun run, ServiceClient service, Wallet owner, long expected) {
     LedgerTally ledger = new LedgerTally(run);
     try (Phone phone = addPhone(run, owner)) {
       run.getClients().call(_ -> service.setFrozen(owner.getAddress(), true, TIMEOUT));

@@ -50,7 +50,11 @@ class ExitScenariosIT {
               2,
               3_600,
               List.of("rebuild_ms", "void_blocks", "old_replica_requests", "final_during_return")),
-          new Case("grants", 2, 150, List.of("device_payments", "device_refusals", "exits_paid_exactly")),
+          new Case(
+              "grants",
+              2,
+              150,
+              List.of("device_payments", "device_refusals", "exits_paid_exactly")),
           new Case("equivocation", 2, 3_600, List.of("false_proofs", "retired_keys")));
 
   @TempDir Path directory;
