@@ -1,5 +1,6 @@
 package io.nereid.runtime;
 
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -14,11 +15,16 @@ public final class Inbox {
   /** This many tasks wake the destination even while it defers. */
   private static final int MAX_DEFERRED_COUNT = 32;
 
-  /** The destination's timers and sockets get a turn after this many. */
-  private static final int MAX_TASKS_PER_TURN = 2_048;
+  // The destination's timers and sockets get a turn after this long.
+  private static final long MIN_BUDGET_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_BUDGET_NANOS = Duration.ofMillis(64).toNanos();
+
+  /** Reading the clock costs as much as a short task. */
+  private static final int TASKS_PER_CLOCK_READ = 8;
 
   private final EventLoop source;
-  private final Executor destination;
+  private final EventLoop destination;
+  private final Executor executor;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger taskCount = new AtomicInteger();
   private final AtomicBoolean isTurnScheduled = new AtomicBoolean();
@@ -27,7 +33,9 @@ public final class Inbox {
   /** Owned by the source loop. */
   private boolean isSignalScheduled;
 
-  public Inbox(EventLoop source, Executor destination) {
+  /** {@code executor} wakes {@code destination}, and a simulation can delay it. */
+  public Inbox(EventLoop source, EventLoop destination, Executor executor) {
+    this.executor = executor;
     this.source = source;
     this.destination = destination;
   }
@@ -52,10 +60,13 @@ public final class Inbox {
     isDeferring = true;
   }
 
-  /** Runs the waiting tasks now. Must be called on the destination, outside those tasks. */
+  /**
+   * Runs the waiting tasks now, within a budget. Must be called on the destination, outside those
+   * tasks.
+   */
   public void resume() {
     isDeferring = false;
-    runTasks();
+    runTasks(MIN_BUDGET_NANOS);
   }
 
   /** Like {@link #resume}, but the tasks run later. */
@@ -73,23 +84,39 @@ public final class Inbox {
 
   private void scheduleTurn() {
     if (isTurnScheduled.compareAndSet(false, true)) {
-      destination.execute(
-          () -> {
-            isTurnScheduled.set(false);
-            runTasks();
-          });
+      executor.execute(() -> runTurn(MIN_BUDGET_NANOS));
     }
   }
 
-  private void runTasks() {
-    for (int count = 0; count < MAX_TASKS_PER_TURN; count++) {
+  private void runTurn(long budgetNanos) {
+    isTurnScheduled.set(false);
+    runTasks(budgetNanos);
+  }
+
+  private void runTasks(long budgetNanos) {
+    long startNanos = destination.nanoTime();
+    long nowNanos = startNanos;
+    for (int count = 1; nowNanos - startNanos < budgetNanos; count++) {
       Runnable task = tasks.poll();
       if (task == null) {
         return;
       }
       taskCount.decrementAndGet();
       task.run();
+      if (count % TASKS_PER_CLOCK_READ == 0) {
+        nowNanos = destination.nanoTime();
+      }
     }
-    scheduleTurn();
+    // A timer follows the next poll of the sockets. The tasks then get as much time as the rest
+    // took.
+    long endNanos = nowNanos;
+    if (isTurnScheduled.compareAndSet(false, true)) {
+      destination.schedule(
+          Duration.ZERO,
+          () ->
+              runTurn(
+                  Math.clamp(
+                      destination.nanoTime() - endNanos, MIN_BUDGET_NANOS, MAX_BUDGET_NANOS)));
+    }
   }
 }

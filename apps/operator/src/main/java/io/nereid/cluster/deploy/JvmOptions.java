@@ -57,6 +57,10 @@ public final class JvmOptions {
   private static final List<String> DEFAULT_INLINING =
       List.of("-XX:FreqInlineSize=325", "-XX:MaxInlineLevel=15", "-XX:InlineSmallCode=2500");
 
+  /** Saves a zone server's loops 4 to 9%, for a third more compiling (journal/client-loop.md). */
+  private static final List<String> MEDIUM_INLINING =
+      List.of("-XX:FreqInlineSize=150", "-XX:MaxInlineLevel=10", "-XX:InlineSmallCode=1500");
+
   private JvmOptions() {}
 
   /** Reads a file of {@code deploy/jvm}, which the launcher script uses too. */
@@ -81,7 +85,11 @@ public final class JvmOptions {
       // G1 would pause for 10 to 20 ms every second (journal/collector-pauses.md). The node raises
       // the target with its channels.
       case ZONE ->
-          listPauselessHeapOptions(512 + 48 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount);
+          Stream.concat(
+                  listPauselessHeapOptions(512 + 48 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount)
+                      .stream(),
+                  MEDIUM_INLINING.stream())
+              .toList();
       // Holds the caches and each zone's tables. Every payment would wait for G1's pauses
       // (journal/acceptor.md).
       case WATCHTOWER -> listPauselessHeapOptions(448 + 28 * zoneCount);

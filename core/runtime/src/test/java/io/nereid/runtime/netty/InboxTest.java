@@ -4,8 +4,10 @@ import static io.nereid.runtime.netty.NettyFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.runtime.Inbox;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -14,7 +16,7 @@ class InboxTest {
   @AutoClose private final NettyFixture fixture = new NettyFixture();
   private final NettyEventLoop source = fixture.startLoop();
   private final NettyEventLoop destination = fixture.startLoop();
-  private final Inbox inbox = new Inbox(source, destination);
+  private final Inbox inbox = new Inbox(source, destination, destination);
   private final List<Integer> received = new ArrayList<>();
 
   @Test
@@ -52,6 +54,23 @@ class InboxTest {
     int expectedCount = taskCount;
     waitUntil(() -> countReceived() == expectedCount);
     assertThat(received).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTimerRunsBetweenSlowTasks() throws Exception {
+    source.runAndWait(
+        () -> {
+          inbox.post(() -> destination.schedule(Duration.ZERO, () -> received.add(-1)));
+          for (int index = 0; index < 200; index++) {
+            inbox.post(
+                () -> {
+                  LockSupport.parkNanos(1_000_000);
+                  received.add(0);
+                });
+          }
+        });
+    waitUntil(() -> countReceived() == 201);
+    assertThat(received.indexOf(-1)).isLessThan(20);
   }
 
   /** Returns once the source has signalled them. */

@@ -33,8 +33,8 @@ final class ReplicaRelay implements Relay {
 
   ReplicaRelay(Environment replica, ClientEnvironment clients) {
     replicaRouter = replica.router();
-    toReplica = new Inbox(clients.loop(), clients.replicaExecutor());
-    toClients = new Inbox(replica.loop(), clients.loop());
+    toReplica = new Inbox(clients.loop(), replica.loop(), clients.replicaExecutor());
+    toClients = new Inbox(replica.loop(), clients.loop(), clients.loop());
   }
 
   Inbox getCalls() {
