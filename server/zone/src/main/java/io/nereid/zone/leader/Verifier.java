@@ -8,12 +8,8 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.KeyRegistry;
-import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -33,11 +29,6 @@ final class Verifier {
    * take less time on the loop than two thread wake-ups add.
    */
   private static final int MIN_WORKER_SIGNATURES = 32;
-
-  /** A worker that takes longer for a small task has lost its core, so the loop repeats it. */
-  private static final long HEDGE_DELAY_NANOS = Duration.ofMillis(2).toNanos();
-
-  private static final int MAX_HEDGED_SIGNATURES = 64;
 
   /** A block's segments for the zones of one group arrive within a few rounds. */
   private static final int MAX_REMEMBERED_HEADERS = 1_024;
@@ -61,20 +52,6 @@ final class Verifier {
     }
   }
 
-  /** Checks that a worker has. */
-  private static final class Task {
-    final List<Check> checks;
-    final int signatureCount;
-    final long startNanos;
-    volatile boolean isFinished;
-
-    Task(List<Check> checks, int signatureCount, long startNanos) {
-      this.checks = checks;
-      this.signatureCount = signatureCount;
-      this.startNanos = startNanos;
-    }
-  }
-
   private record HeaderId(PublicKey key, SignedHeader signed) {
     /** The derived one would read the whole header. */
     @Override
@@ -95,8 +72,7 @@ final class Verifier {
   private final LinkedHashMap<PublicKey, Check> keyChecks = new LinkedHashMap<>();
   private List<Check> checks = new ArrayList<>();
   private int signatureCount;
-  private final Deque<Task> runningTasks = new ArrayDeque<>();
-  private Cancellable hedgeTimer = () -> {};
+  private int runningTaskCount;
 
   /** Non-null once the round has all its checks. */
   private @Nullable Runnable onVerified;
@@ -154,7 +130,7 @@ final class Verifier {
 
   /** Starts on the checks added so far, if they are enough for a worker and one is free. */
   void verifyFullBatches() {
-    if (signatureCount >= MIN_WORKER_SIGNATURES && runningTasks.size() < loop.getWorkerCount()) {
+    if (signatureCount >= MIN_WORKER_SIGNATURES && runningTaskCount < loop.getWorkerCount()) {
       startTasks();
     }
   }
@@ -165,10 +141,10 @@ final class Verifier {
     if (signatureCount >= MIN_WORKER_SIGNATURES) {
       startTasks();
     } else {
-      List<Check> last = takeChecks();
-      storeResults(last, runChecks(last));
+      List<Check> task = takeChecks();
+      runningTaskCount++;
+      finishTask(task, runChecks(task));
     }
-    continueRound();
   }
 
   private List<Check> takeChecks() {
@@ -187,11 +163,9 @@ final class Verifier {
     for (int end = 1; end <= round.size(); end++) {
       count += round.get(end - 1).signatureCount;
       if (count >= signaturesPerTask || end == round.size()) {
-        Task task = new Task(round.subList(start, end), count, loop.nanoTime());
-        runningTasks.add(task);
-        loop.compute(
-            () -> task.isFinished ? new boolean[0] : runChecks(task.checks),
-            results -> finishTask(task, results));
+        List<Check> task = round.subList(start, end);
+        runningTaskCount++;
+        loop.compute(() -> runChecks(task), results -> finishTask(task, results));
         start = end;
         count = 0;
       }
@@ -202,35 +176,14 @@ final class Verifier {
     return SignatureBatch.verifyGroups(task, (check, batch) -> check.collector.accept(batch));
   }
 
-  private static void storeResults(List<Check> task, boolean[] results) {
+  private void finishTask(List<Check> task, boolean[] results) {
     for (int i = 0; i < results.length; i++) {
       task.get(i).isValid = results[i];
     }
-  }
-
-  private void finishTask(Task task, boolean[] results) {
-    if (!task.isFinished) {
-      task.isFinished = true;
-      storeResults(task.checks, results);
-      runningTasks.remove(task);
-      continueRound();
-    }
-  }
-
-  /** Ends a round that has all its results, or sets the timer that repeats its oldest task. */
-  private void continueRound() {
-    hedgeTimer.cancel();
     Runnable onDone = onVerified;
-    Task oldest = runningTasks.peek();
-    if (onDone != null && oldest == null) {
+    if (--runningTaskCount == 0 && onDone != null) {
       onVerified = null;
       onDone.run();
-    } else if (onDone != null && oldest != null && oldest.signatureCount <= MAX_HEDGED_SIGNATURES) {
-      hedgeTimer =
-          loop.schedule(
-              Duration.ofNanos(
-                  Math.max(0, oldest.startNanos + HEDGE_DELAY_NANOS - loop.nanoTime())),
-              () -> finishTask(oldest, runChecks(oldest.checks)));
     }
   }
 
