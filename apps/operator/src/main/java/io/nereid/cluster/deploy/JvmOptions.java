@@ -57,7 +57,10 @@ public final class JvmOptions {
   private static final List<String> DEFAULT_INLINING =
       List.of("-XX:FreqInlineSize=325", "-XX:MaxInlineLevel=15", "-XX:InlineSmallCode=2500");
 
-  /** Saves a zone server's loops 4 to 9%, for a third more compiling (journal/client-loop.md). */
+  /**
+   * Saves a zone server's loops 4 to 9%, for a third more compiling (journal/client-loop.md).
+   * Replicas with a process each mostly share a machine, where compiling is dearer.
+   */
   private static final List<String> MEDIUM_INLINING =
       List.of("-XX:FreqInlineSize=150", "-XX:MaxInlineLevel=10", "-XX:InlineSmallCode=1500");
 
@@ -86,9 +89,9 @@ public final class JvmOptions {
       // the target with its channels.
       case ZONE ->
           Stream.concat(
-                  listPauselessHeapOptions(512 + 48 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount)
+                  listPauselessHeapOptions(464 + 96 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount)
                       .stream(),
-                  MEDIUM_INLINING.stream())
+                  zoneCount > 1 ? MEDIUM_INLINING.stream() : Stream.empty())
               .toList();
       // Holds the caches and each zone's tables. Every payment would wait for G1's pauses
       // (journal/acceptor.md).

@@ -5,6 +5,7 @@ import io.nereid.peer.api.Relay;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.Inbox;
@@ -35,6 +36,11 @@ final class ReplicaRelay implements Relay {
     replicaRouter = replica.router();
     toReplica = new Inbox(clients.loop(), replica.loop(), clients.replicaExecutor());
     toClients = new Inbox(replica.loop(), clients.loop(), clients.loop());
+  }
+
+  /** Returns whether a full batch of calls awaits the replica's loop. */
+  boolean isBacklogged() {
+    return toReplica.size() >= BatchFormat.MAX_ITEMS;
   }
 
   Inbox getCalls() {

@@ -43,7 +43,7 @@ final class ZoneApi {
 
   private final ZoneContext context;
   private final EventLoop loop;
-  private final Relay relay;
+  private final ReplicaRelay relay;
   private final LeaderCalls leader;
   private final Supplier<@Nullable ZoneFeed> currentFeed;
   private final ChainStream.Context streams;
@@ -52,7 +52,7 @@ final class ZoneApi {
   ZoneApi(
       ZoneContext context,
       EventLoop loop,
-      Relay relay,
+      ReplicaRelay relay,
       LeaderCalls leader,
       Supplier<@Nullable ZoneFeed> currentFeed) {
     this.context = context;
@@ -135,27 +135,30 @@ final class ZoneApi {
         result -> leader.requireLeader().submit(submission, arrivalNanos, result));
   }
 
-  /** A batch that a follower or an overloaded leader gets is refused whole, before it is parsed. */
+  /**
+   * A batch is parsed only once the leader has taken the earlier ones and has room. Otherwise it
+   * waits its turn or is refused whole, so a flood of retries costs little.
+   */
   private void submitBatch(HttpExchange exchange) {
     ZoneFeed feed = currentFeed.get();
-    Runnable serve =
-        () ->
-            BatchResponse.serve(
-                loop,
-                exchange,
-                exchange.takeBody(),
-                (Encoder out, Bytes outcome) -> out.writeRaw(outcome.array()),
-                this::submit);
-    if (feed != null && !feed.isShedding()) {
-      serve.run();
+    if (feed != null && !feed.isShedding() && !relay.isBacklogged()) {
+      BatchResponse.serve(
+          loop,
+          exchange,
+          exchange.takeBody(),
+          (Encoder out, Bytes outcome) -> out.writeRaw(outcome.array()),
+          this::submit);
       return;
     }
     Reply<Boolean> refusal = new JsonReply<>(exchange);
     relay.<Boolean>call(
-        refusal.continueWith(_ -> Relay.runGuarded(refusal, _ -> serve.run())),
+        refusal.continueWith(_ -> Relay.runGuarded(refusal, _ -> submitBatch(exchange))),
         result -> {
           if (leader.requireLeader().checkCapacity(result)) {
             result.succeed(true);
+          } else {
+            // The refusal is withheld for a while.
+            relay.runOnClientLoop(exchange::takeBody);
           }
         });
   }
