@@ -268,6 +268,7 @@ public final class NetworkClient {
   }
 
   private ZoneClient createZoneClient(int zone) {
+    topology.recordZoneUse(zone);
     ServerGroup replicas =
         new ServerGroup(
             loop, http, new LeaderFinder(loop, http, zone, bindUrls(NodeId.listReplicas(zone))));
@@ -278,10 +279,10 @@ public final class NetworkClient {
    * Returns {@code direct} if there are no gateways, and otherwise those and {@code fallbackUrls}.
    */
   private ServerGroup preferGateways(ServerGroup direct, Supplier<List<String>> fallbackUrls) {
-    return topology.getGateways().isEmpty()
-        ? direct
-        : new ServerGroup(
-            loop, http, new GatewaySelector(direct.selector().toString(), topology, fallbackUrls));
+    return topology.hasGateways()
+        ? new ServerGroup(
+            loop, http, new GatewaySelector(direct.selector().toString(), topology, fallbackUrls))
+        : direct;
   }
 
   /** An exit must not depend on gateways, so the ledger and the watchtowers can replace them. */

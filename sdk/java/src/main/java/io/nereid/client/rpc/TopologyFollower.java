@@ -36,8 +36,10 @@ public final class TopologyFollower {
 
   private volatile Topology topology;
 
-  /** Every group uses this order, so that they share connections. */
-  private List<Topology.Endpoint> gateways;
+  /** Every group uses this order, so that they share connections. Null until its first use. */
+  private @Nullable List<Topology.Endpoint> gateways;
+
+  private @Nullable Integer firstZone;
 
   private long revision;
   private @Nullable Consumer<SignedTopology> listener;
@@ -48,7 +50,7 @@ public final class TopologyFollower {
     this.loop = loop;
     this.genesis = genesis;
     this.topology = topology;
-    this.gateways = GatewayOrder.shuffleGateways(topology, loop.getRandom());
+
     this.refreshExpiry = Deadline.after(loop, Duration.ZERO);
     this.headSources = createSources(http, NodeId.Role.LEDGER, NodeId.Role.WATCHTOWER);
     this.topologySources = createSources(http, NodeId.Role.WATCHTOWER, NodeId.Role.LEDGER);
@@ -92,7 +94,21 @@ public final class TopologyFollower {
     return headSources;
   }
 
+  boolean hasGateways() {
+    return !topology.listGateways().isEmpty();
+  }
+
+  /** The first zone that a client uses, which is a wallet's own, selects its first gateway. */
+  void recordZoneUse(int zone) {
+    if (firstZone == null) {
+      firstZone = zone;
+    }
+  }
+
   List<Topology.Endpoint> getGateways() {
+    if (gateways == null) {
+      gateways = GatewayOrder.shuffleGateways(topology, firstZone, loop.getRandom());
+    }
     return gateways;
   }
 
@@ -142,7 +158,7 @@ public final class TopologyFollower {
     signed.verify(genesis);
     if (signed.terms().revision() > revision) {
       topology = Topology.fromSigned(signed);
-      gateways = GatewayOrder.shuffleGateways(topology, loop.getRandom());
+      gateways = null;
       revision = signed.terms().revision();
       if (listener != null) {
         listener.accept(signed);
@@ -155,7 +171,7 @@ public final class TopologyFollower {
         bind(
             () ->
                 Stream.concat(
-                        gateways.stream().map(Topology.Endpoint::url),
+                        getGateways().stream().map(Topology.Endpoint::url),
                         Stream.of(roles)
                             .flatMap(role -> topology.listNames(role).stream())
                             .map(name -> topology.getNode(name).url()))

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,7 +33,7 @@ class GatewayOrderTest {
     Set<Topology.Endpoint> firstChoices = new HashSet<>();
 
     for (int client = 0; client < 200; client++) {
-      List<Topology.Endpoint> order = GatewayOrder.shuffleGateways(topology, random);
+      List<Topology.Endpoint> order = GatewayOrder.shuffleGateways(topology, null, random);
       firstChoices.add(order.get(0));
       assertThat(order).containsExactlyInAnyOrderElementsOf(endpoints);
       for (int index = 1; index < 6; index++) {
@@ -40,5 +43,35 @@ class GatewayOrderTest {
     }
 
     assertThat(firstChoices).hasSameSizeAs(endpoints);
+  }
+
+  @Test
+  void startsInTheShareOfItsGroupAndLoadsAllGatewaysEqually() {
+    List<Topology.Endpoint> endpoints =
+        IntStream.range(0, 10)
+            .mapToObj(index -> "https://gateway-" + index + ".invalid")
+            .map(url -> new Topology.Endpoint(url, url))
+            .toList();
+    List<List<NodeId>> watchtowers =
+        Collections.nCopies(4, IntStream.range(0, 3).mapToObj(NodeId::ofWatchtower).toList());
+    Topology topology =
+        new Topology(List.of(), watchtowers, endpoints, List.of(List.of(0, 2, 3), List.of(1)));
+    Random random = new Random(1);
+    int[] firstCounts = new int[endpoints.size()];
+    Set<Topology.Endpoint> secondChoices = new HashSet<>();
+
+    for (int client = 0; client < 10_000; client++) {
+      int zone = client % 4;
+      List<Topology.Endpoint> order = GatewayOrder.shuffleGateways(topology, zone, random);
+      int first = endpoints.indexOf(order.get(0));
+      firstCounts[first]++;
+      assertThat(first).isBetween(zone == 1 ? 7 : 0, zone == 1 ? 9 : 7);
+      if (zone == 1) {
+        secondChoices.add(order.get(1));
+      }
+    }
+
+    assertThat(IntStream.of(firstCounts)).allMatch(count -> Math.abs(count - 1_000) < 120);
+    assertThat(secondChoices).hasSameSizeAs(endpoints);
   }
 }
