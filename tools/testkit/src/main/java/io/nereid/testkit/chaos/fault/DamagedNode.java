@@ -54,6 +54,10 @@ final class DamagedNode {
       Waits.waitUntil(
           node + " has a file " + kind,
           () -> {
+            // A node that is stopped at each poll could never create the file again.
+            if (!listKinds().contains(kind)) {
+              return false;
+            }
             if (isRunning) {
               cluster.pause(node);
             } else {

@@ -2,9 +2,11 @@ package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.chaos.NodeProcesses;
 import io.nereid.testkit.chaos.Waits;
+import io.nereid.testkit.check.probe.DirectClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -158,6 +160,23 @@ public final class DiskFaults {
       round.getCluster().pause(peer);
       round.expectPayments();
       round.getCluster().resume(peer);
+    }
+    waitUntilReadmitted(round);
+  }
+
+  /** Until then, the group needs both other replicas, so a further fault would be a second one. */
+  static void waitUntilReadmitted(Round round) {
+    ChaosRun run = round.run();
+    DirectClient client = new DirectClient(run.getClients().getProbeContext());
+    for (NodeId replica : round.listReplicas()) {
+      Waits.waitUntil(
+          replica + " excludes no peer",
+          () ->
+              run.getClients()
+                  .call(_ -> client.readMetrics(replica))
+                  .lines()
+                  .noneMatch(
+                      it -> it.startsWith("nereid_raft_excludes_peer") && it.endsWith(" 1")));
     }
   }
 }

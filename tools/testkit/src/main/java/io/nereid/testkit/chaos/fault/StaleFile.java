@@ -179,6 +179,7 @@ public final class StaleFile implements Scenario {
         round.expectPayments();
         round.getCluster().resume(leader);
       }
+      DiskFaults.waitUntilReadmitted(round);
       round.run().waitUntilHealthy();
     }
     throw new ScenarioFailure(node + " won none of " + MAX_ELECTIONS + " elections");
