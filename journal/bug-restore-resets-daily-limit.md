@@ -32,4 +32,6 @@ A server's start reads the chain backwards to the first payment whose outcome it
 **A restore under a running server.** A server read the zone's records only at its start, so such a restore lost the requests since the wallet's last sample: a test paid 1,801 on a limit of 1,000.
 Every restore ends the lease, so `KeySpending` now reads them once in each epoch, and the leader pays only after that. A limited key's request waits up to 2 s for that read, and then gets 503, also after an ordinary change of leader.
 The test is `MerchantFaultsIT.dailyLimitCountsARefundThatWasPaidJustBeforeARestoreUnderARunningServer`. A request between the restore and the next epoch is still checked against the lower count.
-`RestoreGuard` cancels it, unless the backup is newer than the wallet's last sample, which is at most half a second old. That case was found by reading, and has no test.
+`RestoreGuard` cancels it. It used to miss a backup that was newer than the wallet's last sample, which is up to half a second old. The leader now saves its lease's last committed heartbeat when the lease ends, and every
+payment follows a heartbeat, so no backup that lacks one passes. Saving before each payment was rejected for its sync. What remains needs the leader's crash too, within that half second.
+The test is `dailyLimitHoldsForARequestThatPrecedesTheNextEpochAfterARestore`.

@@ -522,6 +522,49 @@ class MerchantFaultsIT {
         shop.call(key, "POST", "/v1/refunds", "third", body), "daily_limit_exceeded", "amount 900");
   }
 
+  @Test
+  void dailyLimitHoldsForARequestThatPrecedesTheNextEpochAfterARestore() throws IOException {
+    createShop(false);
+    shop.pay(alice, 2_000, "order");
+    String key = shop.createKey("limited", 1_000L, ApiKey.Scope.REFUND);
+    MerchantServer server = shop.startServer(shop.wallet, shop.database);
+    waitUntil(server::isLeader, isLeader -> isLeader);
+    Map<String, Long> body = Map.of("payment_sequence", 1L, "amount", 900L);
+    MerchantBackup backup = MerchantBackup.create(shop.database, false);
+    waitUntil(
+        () -> joinFields(shop.call(key, "POST", "/v1/refunds", "first", body), "/status"),
+        "final"::equals);
+
+    // Stands for a request that is accepted just after the restore: the backup has it in its queue.
+    shop.database.callInTransaction(
+        sql -> {
+          String table = backup.tablePrefix() + "outgoing_payments";
+          sql.update("INSERT INTO " + table + " SELECT * FROM outgoing_payments");
+          return sql.update(
+              "UPDATE "
+                  + table
+                  + " SET request_id = request_id || '2', reference = reference || '2', status = 'QUEUED', due_at = 0, attempt_count = 0, max_expiry = 0, transfer_id = NULL");
+        });
+    // Stands for a backup that is newer than the wallet's last sample.
+    Path progressFile = shop.wallet.path().resolve("merchant-progress.json");
+    Files.deleteIfExists(progressFile);
+    backup.restore();
+    Files.deleteIfExists(progressFile);
+
+    assertThat(
+            waitUntil(
+                () ->
+                    shop.database
+                        .call(
+                            sql ->
+                                sql.query(
+                                    "SELECT status FROM outgoing_payments",
+                                    row -> row.getString(1)))
+                        .getFirst(),
+                status -> !status.equalsIgnoreCase("queued")))
+        .isEqualToIgnoringCase("failed");
+  }
+
   /** The key's limit is 1,000, and the wallet is lost too. */
   private long readSpendingAfterCrashAndRestore(List<Long> refundAmounts) throws IOException {
     createShop(false);

@@ -147,6 +147,7 @@ public final class LeaderElection implements AutoCloseable {
       workers.throwFailure(ChronoUnit.FOREVER.getDuration());
     } finally {
       isLeader = false;
+      guard.recordLease(lease);
       lease.release();
       guard.checkDatabase();
     }

@@ -51,6 +51,10 @@ public final class Lease {
     return epoch;
   }
 
+  long getCommittedHeartbeat() {
+    return committedHeartbeat.get();
+  }
+
   public static State readState(Database database) {
     return database
         .call(

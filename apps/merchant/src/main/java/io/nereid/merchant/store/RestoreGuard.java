@@ -49,10 +49,7 @@ public final class RestoreGuard {
   public synchronized void checkDatabase() {
     mergeRevocations();
     mergeSpending();
-    Progress saved =
-        Files.exists(progressFile)
-            ? JsonFiles.read(progressFile, Progress.class)
-            : new Progress(0, 0, 0);
+    Progress saved = readProgress();
     Lease.State state = Lease.readState(database);
     long creditCursor = database.call(sql -> new Events(sql).readCursors()).creditCursor();
     Progress current =
@@ -62,6 +59,24 @@ public final class RestoreGuard {
     } else if (saved.isBefore(current)) {
       JsonFiles.writeSecret(progressFile, current);
     }
+  }
+
+  /**
+   * Saves how far the ended {@code lease} came. A backup that is newer than the last sample would
+   * otherwise pass for the current database, although it lacks the lease's last payments.
+   */
+  public synchronized void recordLease(Lease lease) {
+    Progress saved = readProgress();
+    Progress last = new Progress(lease.epoch(), lease.getCommittedHeartbeat(), saved.creditCursor);
+    if (saved.isBefore(last)) {
+      JsonFiles.writeSecret(progressFile, last);
+    }
+  }
+
+  private Progress readProgress() {
+    return Files.exists(progressFile)
+        ? JsonFiles.read(progressFile, Progress.class)
+        : new Progress(0, 0, 0);
   }
 
   /** Revokes each key that either the database or the wallet knows as revoked, in both. */
