@@ -1,4 +1,4 @@
-# After a cancellation, a lookup can stay `unknown` for 40 s (open)
+# After a cancellation, a lookup stayed `unknown` for 40 s
 
 **Found by** a model-run review of the code.
 
@@ -10,4 +10,14 @@ So `Pipeline.sign`, and `batch-planner.ts` in TypeScript, give the next transfer
 **Options, rejected by reasoning.** A cancellation that expires after 20 s would not cover a lost transfer with a longer lifetime, so an `abandoned` payment could be paid.
 Signing only once a 20 s lifetime suffices would delay the next payment by up to 10 s, which `CancellationTest.bothCopiesPayAtOnceAfterACancellation` forbids.
 
-**Test.** `CancellationTest.lookupDecidesATransferWithin30SecondsOfItsSignatureAfterACancellation` is expected to fail. TypeScript has no such test.
+**Fix.** The 10 s are only the uncertainty of a view's time. A refusal has none, so a lookup that finds its transfer expired by the view's time sends a cancellation that has expired too. That voids nothing that could still be valid,
+whoever signed it. Sending the expired transfer itself was rejected: a new leader with a slower clock could sign it, and a lookup must never pay. An ordinary `unknown` payment is now decided after 20 s, and a lost store's after 30 s.
+
+**Two related suspicions**, both about a payment whose own deadline lies before the cancellation's expiry.
+
+| SDK | Found | Change |
+| --- | --- | --- |
+| TypeScript | Confirmed by reading: an invoice with under 30 s left was `abandoned` as `expired`, since its transfer never outlived it | The transfer outlives the invoice in that case, as Java's always may |
+| Java | A call with a `maxExpiry` is `abandoned` as `expired` before that time. The verdict is true, since no valid transfer exists, and the merchant server retries it | Documented |
+
+**Tests.** `CancellationTest`, and in `moves-and-exits.test.ts` the test that starts with "after a cancellation".

@@ -42,10 +42,21 @@ Through a gateway, with a ledger block of 2 s. The counts are equal with 2 and 2
 
 The home zone alone did not bring a deposit under 15. Java also read the ledger's head three times, and made two requests every 200 ms. It now reads one head, and makes one request six times in a block.
 
-**Not met: one request after a restart.** A wallet that has read its channel pays in one request, but a new process first reads the zone's time. Dating the transfer by the device's clock was rejected by reasoning. A clock that has
-jumped an hour ahead gives a transfer that the zone can neither sign nor refuse for that hour, and no cancellation reaches so far. The payment could then be `unknown` for an hour instead of 30 s.
+**One request after a restart.** A new process used to read the zone's time first. The wall clock alone cannot date a transfer: one that has jumped an hour ahead gives a transfer that the zone can neither sign nor refuse
+for that hour, and no cancellation reaches so far. So the store keeps one report of the zone's time with the monotonic clock's reading, which on Linux outlasts the process. The wallet signs without a read only if that projection and the wall clock
+agree within 2 s, and uses the earlier one. A reboot or a suspension only lowers the projection. An expiry is too late only if both clocks are 10 s ahead, which a common drift of 100 ppm reaches after 28 hours, so a report lasts 24.
+TypeScript also needed its references: it stores 4 bytes of a hash for each of the first 2,048 states, and searches on a match. A browser has no clock that outlasts the page, and still reads.
 
-**An exited home channel still searches every zone** before it reports `channel_exiting`, since the key may have moved and paid. Beside a lost zone that call is `not_sent`, and `HealedPhase` excuses that, as it does for every exited wallet.
+The cost is that a wallet whose zone is down behind a live gateway now sends its transfer, and reports `unknown` where the read gave `not_sent`. A running Java wallet already did so for a minute after each read.
+
+**Not met: an exited home channel still searches every zone** before it reports `channel_exiting`, since the key may have moved and paid. Beside a lost zone that call is `not_sent`, and `HealedPhase` excuses that, as it does for every exited wallet.
+Such a call can pay nothing, so only its wording waits. Each remedy needs a record of the move that the exited wallet can read without the new zone:
+
+| Record | Why not |
+| --- | --- |
+| None: report `abandoned` without the search | A wrong answer if the moved copy has paid the reference |
+| A flag at home | It stops real payments while the old zone is down, [which was a bug](bug-exited-zone-outage-stops-moved-key.md) |
+| An order on the ledger that names the new zone | Sound, and not built. It needs a new claim and its table, and a move would wait for a ledger block |
 
 **Tests.** `HomeZoneTest`, `RequestCountTest`, `home-zone.test.ts`, and `test-vectors/keys.json`, which a script made with OpenSSL and neither SDK. `RandomFaultTest.paysEachReferenceOnceAcrossZones` runs copies in three zones and an exit under
 faults: 100 seeds pass. Its first version also passed without rule 2, since the home channel nearly always paid first; the other copies now start earlier, and 1 of its 8 default seeds fails without that rule. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.

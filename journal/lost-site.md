@@ -15,5 +15,5 @@ Model-run, with 4 zones at 300 payments a second, on 8 shared cores at a machine
 | 2 | 2 | 0.6 s | 8.7 s | 24; 595; 397 ms |
 
 The first guess for the 8 s was the elections, so the second run timed them apart. The delay equals `Exchange.TIMEOUT`, after which the batch submitter gives up a request to its gateway.
-That the submitter was on the paused gateway in the slow rounds is inferred, not traced. The next step is to let it change gateways on silence, as a wallet's calls do.
+Since the submitter [probes a silent gateway](slow-gateways.md#a-gateway-that-goes-silent), one run on 4 shared cores paid again after 0.21, 0.53 and 0.79 s. Its p99 before, without the site and during its return were 999, 116 and 311 ms; 102, 39 and 335; and 25, 26 and 206.
 The returning processes share the eight cores with the others here, so the last column needs separate machines before it says anything about the servers.

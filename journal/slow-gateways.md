@@ -14,7 +14,30 @@ The mean of the slowest 1% of payments had 16.3 s of `connection`, and 0.2 s of 
 - A reset used to count as an outage, after which a waiting client reads the ledger's head to look for a seal. It now counts as an overload.
 - On a link whose handshake takes over 200 ms, a new client opens a second connection in vain, and a third beyond 1 s.
 
-A stream that lags does not move. Most merchants get too few credits to tell a slow gateway from a slow zone. The batch submitter does not hedge either, and waits 8 s for a paused gateway.
+## A gateway that goes silent
+
+A connected gateway that stopped cost a call 5 s, and the submitter 8 s, which was [all of a lost site's failover](lost-site.md). Silence alone does not tell a lost gateway from one that waits for a zone.
+
+| Option | Result |
+| --- | --- |
+| The gateway sends `102 Processing` while it waits | Not built. `fetch` does not show it, and proxies differ |
+| The submitter moves after 400 ms of silence | Rejected by reasoning. An election silences a live gateway for longer, and the next one may be in the lost site |
+| **The submitter asks the same gateway for its time, and moves if that is unanswered too** | Every zone paid again after 208, 530 and 790 ms, in one run of `lost-site` on 4 shared cores |
+| A probe for each wallet after 150 ms | Rejected. It needs a second handshake exactly when latency is high, so a single request waits 1 s first |
+| **Other calls are hedged once, after 1.4 s** | 1.5 s in the tests of both SDKs |
+
+With a random order, two gateways of the lost site are neighbours for a ninth of the clients, so the order alternates between sites.
+
+A stream's lag is its credits' arrival less their block's time, compared with the least so far, so a wrong device clock cancels out. A merchant's first credit has nothing to compare with. An idle stream now has one timer in 42 s instead of one every 2 s.
+
+## What retries add to an overload
+
+| Source | Bound |
+| --- | --- |
+| A handshake that is held | Three connections in the first second, and then one in 5 s. The gateway [admits the newest first](gateway-overload.md), so those that wait cost it no handshake |
+| A slow answer | One hedge a call. A lost hedge doubles the delay, so a client whose answers all take 4.5 s hedges twice in all (`HedgingTest`) |
+| `overloaded` | No hedge, and at most one request in 2 s after the first few |
+| A shed page | Was 14 requests in 30 s, or 2.8 for each visit while all pages are shed. Now about 7 |
 
 ## Backing off
 

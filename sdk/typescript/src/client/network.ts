@@ -16,6 +16,11 @@ export interface ClientOptions extends TopologyOptions {
   readonly timeoutMillis?: number;
   /** Replaces the global `fetch`, for example to use a proxy. */
   readonly fetch?: Fetch;
+  /**
+   * Returns the time since the device's boot, which setting the wall clock must not change. With it, a wallet
+   * pays without reading its channel first. `loadClient` supplies it.
+   */
+  readonly getUptimeMillis?: () => number;
 }
 
 export interface SingleWatchtower {
@@ -55,6 +60,7 @@ export class Network {
     async (options) => (await this.#fetchCurrentHead(options)).signedHeader.header.time,
   );
   readonly timeoutMillis: number;
+  readonly getUptimeMillis: ClientOptions['getUptimeMillis'];
   readonly topology: TopologyFollower;
   readonly ledger: NodeGroup;
   readonly watchtowers: NodeGroup;
@@ -72,6 +78,7 @@ export class Network {
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init));
     const topology = (this.topology = new TopologyFollower(config, this.#fetch, options));
     this.genesis = genesis;
+    this.getUptimeMillis = options.getUptimeMillis;
     this.timeoutMillis = options.timeoutMillis ?? 30_000;
     const createPublicGroup = (...namePrefixes: string[]) =>
       this.#createGroup(

@@ -1,5 +1,6 @@
 // The parts of the SDK that need Node.js. They import only the main entry point, so that each class exists once.
 import { readFile } from 'node:fs/promises';
+import { uptime } from 'node:os';
 import {
   type ClientOptions,
   InputError,
@@ -38,6 +39,7 @@ export function loadClient(clientFile: string, options: ClientOptions = {}): Pro
     // The constructor validates the file before the first request needs a `fetch`.
     let { fetch } = options;
     return new Nereid(json, {
+      getUptimeMillis: () => uptime() * 1000,
       ...options,
       fetch: (url, init) => (fetch ??= createFetch(json.ca_certificate, listPublicHosts(json)))(url, init),
     });

@@ -10,7 +10,7 @@ const MAX_TRANSFER_LIFETIME_MILLIS = 30_000n;
 /** The zone has not reported its time since the restore. */
 export const UNKNOWN_EXPIRY = 0n;
 export const LOST_TRANSFER_MESSAGE =
-  'it is not paid yet, but a transfer from before the restore is valid for up to 40 s';
+  'it is not paid yet, but a transfer from before the restore is valid for up to 30 s';
 
 /** One signed transfer. `unsent` is a proof that no copy has left this process. */
 export class Attempt {
@@ -83,6 +83,13 @@ export class Attempts {
       const isExpired = zoneTime > attempt.terms.expiresAt + ZONE_TIME_LEAD_MILLIS;
       if ((exiting || isExpired) && sequence < attempt.terms.sequence) this.abandon(attempt);
     }
+  }
+
+  /** Whether the undecided transfers for `key`, and those of a lost store, expired before `zoneTime`. */
+  haveExpired(key: string, zoneTime: bigint): boolean {
+    const expiries = this.listSent(key).map(({ terms }) => terms.expiresAt);
+    if (this.lostTransferExpiry) expiries.push(this.lostTransferExpiry);
+    return expiries.length > 0 && expiries.every((expiry) => expiry < zoneTime);
   }
 
   /** Returns the latest expiry of any stored transfer, and of the lost ones once a view has dated it. */

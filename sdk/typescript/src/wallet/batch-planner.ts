@@ -14,6 +14,7 @@ import type { PaymentLookup } from './payment-lookup.js';
 import type { AbandonReason } from './payment.js';
 import { findMisdecodedText } from './references.js';
 import { getSequence, type WalletState } from './wallet-state.js';
+import { estimateZoneTime } from './zone-time.js';
 
 /** Below the zone's limit of 30 s, which leaves room for a new leader's clock to lag. */
 const TRANSFER_LIFETIME_MILLIS = 20_000n;
@@ -45,17 +46,20 @@ interface Head {
  */
 export class BatchPlanner {
   #head: Head | undefined;
+  #needsRead = false;
 
   constructor(
     private readonly state: WalletState,
     private readonly lookup: PaymentLookup,
     private readonly currency: Currency,
+    private readonly getUptimeMillis: (() => number) | undefined,
     /** Present in a device's wallet. */
     private readonly grant?: GrantTerms,
   ) {}
 
   invalidateHead(): void {
     this.#head = undefined;
+    this.#needsRead = true;
   }
 
   /** Takes the debit of a planned transfer. */
@@ -86,7 +90,7 @@ export class BatchPlanner {
       return reference === undefined ? [] : [{ call, recipient: call.request.recipient, reference }];
     });
     payments.push(...misdecodedPayments);
-    const cachedHead = this.#findRecentHead();
+    const cachedHead = this.#findRecentHead() ?? this.#restoreHead();
     let head = cachedHead;
     let debits: readonly (Debit | undefined)[];
     if (head) {
@@ -96,6 +100,12 @@ export class BatchPlanner {
       const clockOffset = Number(view.zoneTime) - performance.now();
       head = this.#head = { evidence, isExiting: view.exiting, clockOffset, confirmedAt: Date.now() };
       debits = lookup.debits;
+      this.#needsRead = false;
+      if (this.getUptimeMillis)
+        this.state.zoneTime = {
+          zoneTime: view.zoneTime,
+          uptimeMillis: BigInt(Math.floor(this.getUptimeMillis())),
+        };
     }
     const duplicates = candidates.flatMap((call, index) => {
       const debit = debits[index];
@@ -137,6 +147,23 @@ export class BatchPlanner {
     return isRecent && getSequence(head.evidence.state) === this.state.sequence ? head : undefined;
   }
 
+  /** Builds on the store if nothing in it is undecided, and the zone's time is known without a request. */
+  #restoreHead(): Head | undefined {
+    const { evidence, attempts, hasExit, sequence, zoneTime: sample } = this.state;
+    const isDecided = attempts.list().length === 0 && attempts.lostTransferExpiry === undefined;
+    if (this.#needsRead || !this.getUptimeMillis || !sample || !isDecided || hasExit || sequence === 0n)
+      return undefined;
+    const zoneTime = estimateZoneTime(sample, this.getUptimeMillis(), Date.now());
+    if (zoneTime === undefined) return undefined;
+    // Not recent until the zone has answered.
+    return (this.#head = {
+      evidence,
+      isExiting: false,
+      clockOffset: zoneTime - performance.now(),
+      confirmedAt: -Infinity,
+    });
+  }
+
   #buildTransfers(
     calls: readonly PaymentCall[],
     head: Head,
@@ -176,16 +203,17 @@ export class BatchPlanner {
         plan.abandoned.push({ call, reason: 'refund_exceeds_payment' });
       } else if (invoiceExpiry !== undefined && invoiceExpiry <= zoneTime) {
         plan.abandoned.push({ call, reason: 'invoice_expired' });
-      } else if (invoiceExpiry !== undefined && invoiceExpiry < minExpiry) {
-        plan.abandoned.push({ call, reason: 'expired' });
       } else if (this.grant && amount > this.grant.limits.paymentLimit) {
         plan.abandoned.push({ call, reason: 'grant_limit' });
       } else if (!isFunded) {
         plan.abandoned.push({ call, reason: 'insufficient_funds' });
       } else {
-        const lifetimeEnd = findMaximum(zoneTime + TRANSFER_LIFETIME_MILLIS, minExpiry);
-        const expiresAt =
-          invoiceExpiry !== undefined && invoiceExpiry < lifetimeEnd ? invoiceExpiry : lifetimeEnd;
+        const lifetimeEnd = zoneTime + TRANSFER_LIFETIME_MILLIS;
+        // After a cancellation, only a transfer that outlives the invoice may be able to pay it.
+        const expiresAt = findMaximum(
+          invoiceExpiry !== undefined && invoiceExpiry < lifetimeEnd ? invoiceExpiry : lifetimeEnd,
+          minExpiry,
+        );
         totals = { ...totals, debitTotal: totals.debitTotal + amount };
         sequence++;
         const unsigned = buildTransfer(

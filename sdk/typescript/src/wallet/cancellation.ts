@@ -19,6 +19,7 @@ export async function cancelEarlierTransfers(
   state: WalletState,
   { key, grants }: { key: SigningKey; grants?: GrantChain },
   context: BatchContext,
+  expiresAt = state.attempts.getMaxExpiry(),
 ): Promise<boolean> {
   const { networkId, address: sender, attempts } = state;
   const unsigned = buildTransfer(
@@ -30,7 +31,7 @@ export async function cancelEarlierTransfers(
       sequence: state.sequence + 1n,
       priorStateHash:
         state.evidence.state?.state.debit.transfer.terms.nextStateHash ?? hashInitialState(networkId, sender),
-      expiresAt: attempts.getMaxExpiry(),
+      expiresAt,
       reference: '',
       ...(grants && { grantId: computeGrantId(grants.grant.terms) }),
     },

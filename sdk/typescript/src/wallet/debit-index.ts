@@ -3,6 +3,7 @@ import type { Debit } from '../client/entries.js';
 import { mapConcurrently } from '../concurrency.js';
 import { requireEvidence } from '../errors.js';
 import { searchDebit } from './debit-search.js';
+import type { PaidKeys } from './paid-keys.js';
 import { formatPaymentKey, type PaymentKey } from './references.js';
 
 /** Bounds the memory of the references. A longer chain is searched by the zone. */
@@ -17,7 +18,10 @@ export class DebitIndex {
   readonly #sequenceByKey = new Map<string, bigint>();
   #indexedSequence = 0n;
 
-  constructor(private readonly debits: Chain<Debit>) {}
+  constructor(
+    private readonly debits: Chain<Debit>,
+    private readonly storedKeys: PaidKeys,
+  ) {}
 
   /** Takes a verified debit, and ignores it unless it extends the prefix. */
   addDebit(debit: PaymentKey & { sequence: bigint }): void {
@@ -48,6 +52,7 @@ export class DebitIndex {
         return debit;
       }
       if (isIndexable && headSequence <= this.#indexedSequence) return undefined;
+      if (this.storedKeys.excludes(payment, headSequence)) return undefined;
       const result = await searchDebit(this.debits, payment, { signal });
       requireEvidence(
         result.debit !== undefined || result.headSequence >= headSequence,

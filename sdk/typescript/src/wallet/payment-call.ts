@@ -10,7 +10,7 @@ import { formatPaymentKey } from './references.js';
 export interface PaymentRequest extends PaymentTerms {
   /** The reference as the caller wrote it. Absent if it is random, so that no earlier transfer has it. */
   readonly givenReference?: string;
-  /** The invoice's expiry, which bounds the transfer's. */
+  /** The invoice's expiry, which bounds the transfer's unless a cancellation covers it. */
   readonly expiresAt?: bigint;
   /** The refunded payment, whose amount bounds the sum of its refunds. */
   readonly refundOf?: { readonly id: Hex; readonly amount: bigint };

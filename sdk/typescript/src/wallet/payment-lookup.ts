@@ -26,7 +26,7 @@ export interface Lookup {
   readonly debits: readonly (Debit | undefined)[];
 }
 
-/** Finds out which payments the key has made. It only reads. */
+/** Finds out which payments the key has made. It never signs or sends one. */
 export class PaymentLookup {
   readonly index: DebitIndex;
 
@@ -35,8 +35,10 @@ export class PaymentLookup {
     private readonly state: WalletState,
     private readonly keyChannels: KeyChannels,
     readonly otherChannels: OtherChannels,
+    /** Makes the zone void the transfers that expire by `expiresAt`. */
+    private readonly cancelTransfers: (expiresAt: bigint, signal: AbortSignal) => Promise<unknown>,
   ) {
-    this.index = new DebitIndex(channel.debits);
+    this.index = new DebitIndex(channel.debits, state.paidKeys);
   }
 
   /** Reads the channel's head and looks for `payments`, in one round trip if they are few. */
@@ -149,13 +151,22 @@ export class PaymentLookup {
 
   async #askZone(payment: PaymentKey, signal: AbortSignal): Promise<PaymentStatus> {
     const key = formatPaymentKey(payment);
-    for (;;) {
+    for (let hasCancelled = false; ;) {
       const attempts = this.state.attempts.listSent(key);
-      const [debit] = (await this.readHead([payment], signal)).debits;
+      const {
+        debits: [debit],
+        view,
+      } = await this.readHead([payment], signal);
       if (debit) return describeDebit(debit);
       // A concurrent read or payment may have seen a later head than this search did.
       if (this.state.findRecord(key) || attempts.some(({ state }) => state === 'debited')) {
         await sleep(10, signal, 'the search lags behind the state chain');
+        continue;
+      }
+      // A view shows only 10 s after their expiry that they are void. This affects no valid transfer.
+      if (!hasCancelled && this.state.attempts.haveExpired(key, view.zoneTime)) {
+        hasCancelled = true;
+        await this.cancelTransfers(view.zoneTime - 1n, signal);
         continue;
       }
       const isSent = this.state.attempts.listSent(key).length > 0;

@@ -75,7 +75,13 @@ export class PaymentQueue {
       keyChannels.createObservedChannel(zone, state).debits,
       () => this.#activity.signal,
     );
-    this.#planner = new BatchPlanner(state, lookup, network.genesis.currency, parts.grants?.grant.terms);
+    this.#planner = new BatchPlanner(
+      state,
+      lookup,
+      network.genesis.currency,
+      network.getUptimeMillis,
+      parts.grants?.grant.terms,
+    );
     this.#repeatFinder = new RepeatFinder({
       debits: channel.debits,
       listWaitingCalls: () =>

@@ -15,10 +15,12 @@ import {
 import { LedgerHead } from '../protocol/ledger-types.js';
 import { Attempt, Attempts, UNKNOWN_EXPIRY } from './attempts.js';
 import { CreditSegments, StoredSegment } from './credit-segments.js';
+import { PaidKeys } from './paid-keys.js';
 import type { UnresolvedPayment } from './payment.js';
 import { RecentCredits } from './recent-credits.js';
 import { canonicalizeReference, formatPaymentKey } from './references.js';
 import type { WalletStore } from './store.js';
+import { ZoneTimeSample } from './zone-time.js';
 
 const VERSION = 3;
 const MAX_INVOICE_COUNT = 256;
@@ -44,6 +46,8 @@ const Content = struct({
   isFirstTransferSigned: optional(bool),
   lostTransferExpiry: optional(u64),
   instanceId: optional(text),
+  paidKeys: optional(text),
+  zoneTime: optional(ZoneTimeSample),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
@@ -63,6 +67,8 @@ export class WalletState implements ChannelObserver {
   /** The newest verified head of each chain. */
   evidence: ChannelEvidence = {};
   readonly attempts = new Attempts();
+  readonly paidKeys = new PaidKeys();
+  zoneTime: ZoneTimeSample | undefined;
   hasExit = false;
   /** A ledger head with the zones' replaced keys, which saves a cold start from fetching one. */
   keysHead: LedgerHead | undefined;
@@ -207,6 +213,7 @@ export class WalletState implements ChannelObserver {
     else if (isOwn || (record.status === 'withdrawal' && sequence > this.sequence))
       this.#pending.set(sequence, record);
     this.attempts.acceptRecord(record);
+    this.paidKeys.addDebit(record.state.debit.transfer.terms);
     const isNewer = sequence === this.sequence ? record.status !== 'pending' : sequence > this.sequence;
     if (isNewer) this.evidence = { ...this.evidence, state: record };
   }
@@ -295,6 +302,8 @@ export class WalletState implements ChannelObserver {
       isFirstTransferSigned: this.isFirstTransferSigned,
       lostTransferExpiry: this.attempts.lostTransferExpiry,
       instanceId: this.#instanceId,
+      paidKeys: this.paidKeys.digests,
+      zoneTime: this.zoneTime,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
     return JSON.stringify(Object.assign({}, identity, content));
@@ -321,6 +330,8 @@ export class WalletState implements ChannelObserver {
     this.closedZones = content.closedZones ?? [];
     this.attempts.lostTransferExpiry = content.lostTransferExpiry;
     this.#instanceId = content.instanceId;
+    this.paidKeys.digests = content.paidKeys ?? '';
+    this.zoneTime = content.zoneTime;
     this.isSearchFinal = content.isSearchFinal ?? false;
     this.isFirstTransferSigned = content.isFirstTransferSigned ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));

@@ -32,6 +32,7 @@ import {
 } from './devices.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
 import { ChannelExit } from './exit.js';
+import { cancelEarlierTransfers } from './cancellation.js';
 import { KeyChannels } from './key-channels.js';
 import { OtherChannels } from './other-channels.js';
 import type { PaymentRequest } from './payment-call.js';
@@ -124,6 +125,13 @@ export class Wallet extends Channel {
       state,
       this.#keyChannels,
       new OtherChannels(network, state, this.#keyChannels),
+      (expiresAt, signal) =>
+        cancelEarlierTransfers(
+          state,
+          { key, grants: device && { grant: device.grant } },
+          { replicas: network.getZone(this.zone).replicas, verifier: network.answerVerifier, signal },
+          expiresAt,
+        ),
     );
     const parts = { network, channel: this, key, state, keyChannels: this.#keyChannels };
     this.#queue = new PaymentQueue({

@@ -50,7 +50,8 @@ for (const zoneCount of [2, 256]) {
         for (const address of paths.join(' ').match(/nrd1\w+/g) ?? [])
           assert.equal(parseAddress(address).zone, 0);
       };
-      const wallet = await openWallet(cluster, { key, fetch });
+      const store = new MemoryStore();
+      const wallet = await openWallet(cluster, { key, store, fetch });
       const rent = { recipient: shop.address, amount: 70n, reference: 'rent' };
       // The zone's first block and its link to the shop's zone are not part of any bound.
       assertStatus(await shop.pay({ recipient: wallet.address, amount: 1n }), 'final');
@@ -62,6 +63,14 @@ for (const zoneCount of [2, 256]) {
         const restored = await nereid.restoreWallet({ key: copyKey(key), store: new MemoryStore() });
         assert.equal(restored.getStoredBalance(), 31n);
       });
+      await wallet.close();
+      const restarted = await openWallet(cluster, { key, store, fetch });
+      const tea = { ...rent, amount: 5n, reference: 'tea' };
+      await limitRequests('payment after a restart', 1, async () =>
+        assertStatus(await restarted.pay(tea), 'final'),
+      );
+      const repeat = await restarted.pay(rent);
+      assert.equal(repeat.status === 'final' && repeat.duplicate, true);
     });
 
     if (zoneCount > 2) return;

@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { cp, rename } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, describe, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { decodeVersioned, encodeVersioned } from '../../src/encoding/codec.js';
 import {
   ChannelEvidence,
@@ -374,6 +375,29 @@ for (const reason of ['invoice_expired', 'insufficient_funds'])
     assert.equal(await shop.getBalance(), 0n);
     assertStatus(await restored.pay(rent), 'final');
   });
+
+test('after a cancellation, an invoice is paid until its expiry, and a lookup is decided within 30 s', async () => {
+  const { key, payer, shop, rent } = await createPayer();
+  await payer.pay(rent);
+  let dropsTransfers = false;
+  const client = await loadClient(cluster.clientFile, {
+    fetch: (url, init) =>
+      dropsTransfers && url.endsWith('/transfers/batch')
+        ? Promise.reject(new Error('lost'))
+        : fetch(url, init),
+  });
+  const restored = await client.restoreWallet({ key, store: new MemoryStore() });
+  assertStatus(await restored.pay({ ...rent, amount: 5000n, reference: 'car' }), 'abandoned');
+  const { uri } = await shop.createInvoice({ amount: 5n, reference: 'tea', expiresInMillis: 25_000 });
+  assertStatus(await restored.payInvoice(uri), 'final');
+
+  const cake = { ...rent, reference: 'cake' };
+  dropsTransfers = true;
+  assertStatus(await restored.pay(cake, { timeoutMillis: 1000 }), 'unknown');
+  dropsTransfers = false;
+  await sleep(30_000);
+  assert.equal((await restored.getPayment(cake)).status, 'not_found');
+});
 
 test('a first payment without an answer is cancelled while another zone is unreachable', async () => {
   const { key, store, shop, rent, sendLate } = await delayFirstTransfer();

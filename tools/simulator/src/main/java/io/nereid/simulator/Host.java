@@ -30,6 +30,7 @@ public final class Host {
   private final List<UncheckedIOException> ioFailures = new ArrayList<>();
   private @Nullable SimulatedProcess process;
   private long clockSkewMillis;
+  private @Nullable Long nanoTimeOrigin;
   private Duration executorDelay = Duration.ZERO;
 
   Host(
@@ -140,6 +141,7 @@ public final class Host {
   /** Kills the process, and drops, keeps or tears what is unsynced. Peers get no reset. */
   public void losePower() {
     stopProcess(false);
+    nanoTimeOrigin = null;
     drive.losePower();
   }
 
@@ -193,6 +195,14 @@ public final class Host {
 
   long currentTimeMillis() {
     return START_TIME_MILLIS + simulation.getScheduler().getNanos() / 1_000_000 + clockSkewMillis;
+  }
+
+  /** A client's processes share the monotonic clock until a power loss, as they do on Linux. */
+  long selectNanoTimeOrigin(long candidate) {
+    if (nanoTimeOrigin == null || nodeId != null) {
+      nanoTimeOrigin = candidate;
+    }
+    return nanoTimeOrigin;
   }
 
   void stopOnIoFailure(UncheckedIOException failure) {

@@ -72,7 +72,7 @@ final class SimulatedProcess implements EventLoop {
     this.host = host;
     this.timingRandom = random;
     this.applicationRandom = random.split();
-    this.nanoTimeOrigin = random.nextLong(1L << 50);
+    this.nanoTimeOrigin = host.selectNanoTimeOrigin(random.nextLong(1L << 50));
   }
 
   @Override

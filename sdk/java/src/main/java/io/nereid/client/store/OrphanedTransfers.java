@@ -141,6 +141,11 @@ public final class OrphanedTransfers {
     return lostTransferExpiry > 0;
   }
 
+  /** Returns true if lost transfers are still expected, and all expire before {@code zoneTime}. */
+  public boolean haveLostTransfersExpired(long zoneTime) {
+    return mayHaveLostTransfers() && lostTransferExpiry < zoneTime;
+  }
+
   public void excludeLostTransfers() {
     setLostTransferExpiry(0);
   }

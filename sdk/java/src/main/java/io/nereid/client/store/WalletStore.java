@@ -92,6 +92,7 @@ public final class WalletStore implements AutoCloseable {
   private final OrphanedTransfers orphans;
   private final UnpaidWithdrawals withdrawals;
   private final ZoneSearch zoneSearch;
+  private final StoredZoneTime zoneTime;
   private final StoredCredits credits;
   private final StoredKeys keys;
   private final Set<Long> pendingSequences = new TreeSet<>();
@@ -135,6 +136,7 @@ public final class WalletStore implements AutoCloseable {
     }
     isExiting |= hasMarker(directory, EXIT_FILE, address);
     this.zoneSearch = new ZoneSearch(log);
+    this.zoneTime = new StoredZoneTime(log);
     this.index = new PaymentIndex(log, this::getState, !otherChannels.isEmpty());
     this.payoutKeyMigration = new PayoutKeyMigration(log, index, this::findState);
     this.orphans = new OrphanedTransfers(log);
@@ -186,6 +188,10 @@ public final class WalletStore implements AutoCloseable {
         .read()
         .filter(content -> Arrays.equals(content, Address.CUSTOM_CODEC.encode(address)))
         .isPresent();
+  }
+
+  public StoredZoneTime getZoneTime() {
+    return zoneTime;
   }
 
   public ZoneSearch getZoneSearch() {

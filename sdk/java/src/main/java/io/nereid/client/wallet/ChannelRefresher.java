@@ -46,6 +46,17 @@ final class ChannelRefresher {
     return zoneReader;
   }
 
+  /**
+   * Returns the zone's view. If the store {@code isBehind}, it gets the evidence in the same round
+   * trip.
+   */
+  CompletableFuture<ChannelView> readView(boolean isBehind, Duration timeout) {
+    CompletableFuture<ChannelView> view = zoneReader.getView(timeout);
+    return isBehind
+        ? view.thenCombine(storeEvidence(zoneReader.getEvidence(timeout)), (it, unused) -> it)
+        : view;
+  }
+
   /** Returns the zone's view, once the store holds evidence that is at least as recent. */
   CompletableFuture<ChannelView> refreshFromZone(Deadline deadline) {
     return refreshFromView(zoneReader.getView(deadline.getRemaining()), deadline);

@@ -5,6 +5,7 @@ import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.StateRecord;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out what became of payments. It only reads: it never signs or sends a transfer. */
+/** Finds out what became of payments. It never signs or sends one. */
 record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperations ledger) {
   private static final Duration MAX_WATCHTOWER_WAIT = Duration.ofSeconds(5);
 
@@ -41,6 +42,7 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     return wallet
         .refresher()
         .refreshAllChannels(zoneDeadline)
+        .thenCompose(view -> cancelIfExpired(key, view.zoneTime(), zoneDeadline))
         .thenCompose(
             unused -> search(wallet.zoneHistory(), key, reference, zoneDeadline.getRemaining()))
         .handle((isConfirmed, failure) -> new ZoneAnswer(failure == null && isConfirmed, failure))
@@ -52,6 +54,20 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
                             lookup -> answer.isConfirmed ? lookup.withKnownFinality() : lookup)
                     : searchWatchtowers(
                         key, reference, Futures.unwrap(answer.failure), reserve, deadline));
+  }
+
+  private CompletableFuture<Void> cancelIfExpired(
+      Payment.Key key, long zoneTime, Deadline deadline) {
+    Transfer orphan = wallet.findOrphan(key);
+    boolean isExpired =
+        orphan == null
+            ? wallet.store().getOrphans().haveLostTransfersExpired(zoneTime)
+            : orphan.expiresAt() < zoneTime;
+    return isExpired && findRecord(key) == null
+        ? payments
+            .getPipeline()
+            .cancelExpiredTransfers(zoneTime, deadline.getRemaining().dividedBy(2))
+        : CompletableFuture.completedFuture(null);
   }
 
   /** Updates the payment {@code key} if it is pending in another channel of the wallet's key. */

@@ -31,7 +31,7 @@ final class PaymentQueue implements Pipeline.Listener {
   static final int MAX_OPEN_CALLS = 16_384;
   static final String ORPHAN_MESSAGE = "a transfer with this reference may still be signed";
   static final String LOST_TRANSFER_MESSAGE =
-      "it is not paid yet, but a transfer from before the restore is valid for up to 40 s";
+      "it is not paid yet, but a transfer from before the restore is valid for up to 30 s";
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WATCHTOWER_TIMEOUT = Duration.ofSeconds(3);
@@ -227,7 +227,7 @@ final class PaymentQueue implements Pipeline.Listener {
         && call.cancellation == CancellationState.NONE) {
       pipeline.cancelEarlierTransfers(call);
     }
-    if (!wallet.clock().isSynchronized()
+    if (!wallet.clock().trySynchronize()
         || (!isRefreshed
             && (orphan != null
                 || store.getOrphans().mayHaveLostTransfers()
@@ -347,11 +347,12 @@ final class PaymentQueue implements Pipeline.Listener {
     }
     long number = ++startedRefreshCount;
     PaymentCall first = queue.first();
-    CompletableFuture<ChannelView> viewRead =
-        wallet.refresher().getZoneReader().getView(READ_TIMEOUT);
+    boolean isBehind = pipeline.isBehind();
+    CompletableFuture<ChannelView> viewRead = wallet.refresher().readView(isBehind, READ_TIMEOUT);
     // A store that may lack states would need a search next, so starting it saves a round trip.
     CompletableFuture<Void> search =
-        first.searchedSequence == 0 && (store.getLatestSequence() == 0 || store.getGapEnd() > 0)
+        first.searchedSequence == 0
+                && (isBehind || store.getLatestSequence() == 0 || store.getGapEnd() > 0)
             ? searchHistory(first)
             : viewRead.thenCompose(
                 view ->

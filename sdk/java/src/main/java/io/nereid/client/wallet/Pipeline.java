@@ -25,6 +25,7 @@ import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +135,12 @@ final class Pipeline {
       orphanAll();
       store.confirmLatestState();
     }
-    return conflictSequence <= store.getLatestSequence();
+    return !isBehind();
+  }
+
+  /** Returns whether a conflict has shown a state that the store lacks. */
+  boolean isBehind() {
+    return conflictSequence > store.getLatestSequence();
   }
 
   void orphanAll() {
@@ -243,6 +251,33 @@ final class Pipeline {
    * call} is open. No transfer may be unconfirmed.
    */
   void cancelEarlierTransfers(PaymentCall call) {
+    call.cancellation = CancellationState.SENT;
+    Submitter.Handle handle =
+        submitCancellation(
+            store.getOrphans().getMaxExpiry(),
+            ChronoUnit.FOREVER.getDuration(),
+            outcome ->
+                call.cancellation =
+                    isConflict(outcome) ? CancellationState.NONE : CancellationState.ANSWERED);
+    var unused = call.result.whenComplete((ignored, failure) -> handle.cancel());
+  }
+
+  /**
+   * Asks the zone to confirm that the transfers which expired before {@code zoneTime} are void. A
+   * view shows that only 10 s later. It affects no valid transfer, and never fails.
+   */
+  CompletableFuture<Void> cancelExpiredTransfers(long zoneTime, Duration timeout) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    if (unconfirmed.isEmpty() && catchUp()) {
+      submitCancellation(zoneTime - 1, timeout, unused -> store.commit(() -> done.complete(null)));
+    } else {
+      done.complete(null);
+    }
+    return done;
+  }
+
+  private Submitter.Handle submitCancellation(
+      long expiresAt, Duration timeout, Consumer<Outcome> onOutcome) {
     StateOpening opening = Cancellation.createOpening(Hash.generate(network.getLoop().getRandom()));
     Transfer terms =
         Transfer.create(
@@ -252,28 +287,24 @@ final class Pipeline {
             1,
             store.getConfirmedSequence() + 1,
             store.getConfirmedHash(),
-            store.getOrphans().getMaxExpiry(),
+            expiresAt,
             "",
             opening);
-    call.cancellation = CancellationState.SENT;
-    Submitter.Handle handle =
-        submitter.submit(
-            signer.signTransfer(terms, opening),
-            ChronoUnit.FOREVER.getDuration(),
-            outcome -> {
-              call.cancellation = CancellationState.ANSWERED;
-              if (isConflict(outcome)) {
-                conflictSequence = Math.max(conflictSequence, terms.sequence());
-                call.cancellation = CancellationState.NONE;
-              } else if (outcome instanceof Outcome.Refused refused
-                  && refused.reason() == RefusalReason.EXPIRED) {
-                minExpiry = Math.max(minExpiry, terms.expiresAt() + 1);
-                store.getOrphans().removeCancelled(terms);
-                store.commit(() -> {});
-              }
-              listener.onProgress();
-            });
-    var unused = call.result.whenComplete((ignored, failure) -> handle.cancel());
+    return submitter.submit(
+        signer.signTransfer(terms, opening),
+        timeout,
+        outcome -> {
+          if (isConflict(outcome)) {
+            conflictSequence = Math.max(conflictSequence, terms.sequence());
+          } else if (outcome instanceof Outcome.Refused refused
+              && refused.reason() == RefusalReason.EXPIRED) {
+            minExpiry = Math.max(minExpiry, terms.expiresAt() + 1);
+            store.getOrphans().removeCancelled(terms);
+            store.commit(() -> {});
+          }
+          onOutcome.accept(outcome);
+          listener.onProgress();
+        });
   }
 
   private Hash getLastStateHash() {

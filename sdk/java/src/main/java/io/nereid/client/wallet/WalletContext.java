@@ -32,7 +32,10 @@ record WalletContext(
       @Nullable GrantChain grants) {
     EventLoop loop = network.getLoop();
     WalletStore store = new WalletStore(network, directory, segmentBytes, owner.channel());
-    ZoneClock clock = new ZoneClock(loop);
+    ZoneClock clock = new ZoneClock(loop, store.getZoneTime());
+    if (!store.getOrphans().listAll().isEmpty()) {
+      clock.invalidate();
+    }
     ChannelReader watchtowers = network.createWatchtowerReader(owner);
     HistoryIndexer zoneHistory = new HistoryIndexer(loop, network.createReader(owner), store);
     OtherChannels otherChannels = new OtherChannels(network, owner, store);

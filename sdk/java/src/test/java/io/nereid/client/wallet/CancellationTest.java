@@ -6,14 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.core.Hash;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A payment is decided without a wait for the expiry of a transfer that may be in flight. */
 class CancellationTest {
@@ -77,9 +78,6 @@ class CancellationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-cancellation-delays-lookup.md",
-      withExceptions = AssertionError.class)
   void lookupDecidesATransferWithin30SecondsOfItsSignatureAfterACancellation() {
     alice.pay(shop, 1, "first");
     TestWallet restored = restoreWallet();
@@ -97,6 +95,59 @@ class CancellationTest {
 
     simulation.runFor(Duration.ofSeconds(31));
     assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.NOT_FOUND);
+  }
+
+  @Test
+  void lookupCancelsNoTransferThatIsStillValid() {
+    alice.pay(shop, 1, "first");
+    sendDelayedTransfer(alice, 70, "rent", Duration.ofSeconds(19));
+
+    simulation.runFor(Duration.ofSeconds(18));
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(alice.getPayment(shop, "rent").status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void paysAnInvoiceThatExpiresBeforeACancellationDoes() {
+    alice.pay(shop, 1, "first");
+    TestWallet restored = restoreWallet();
+    assertThat(pay(restored, 700, "car").status()).isEqualTo(Status.ABANDONED);
+    long expiry = shop.getHost().getLoop().currentTimeMillis() + 5_000;
+    Invoice.Terms terms =
+        new Invoice.Terms(
+            shop.getNetwork().getNetworkId(), shop.getAddress(), 5, "tea", expiry, "");
+
+    var result =
+        restored.getCore().payInvoice(Invoice.sign(terms, shop.getSigner().key()), TIMEOUT);
+
+    assertThat(restored.join(result).status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
+  void keepsACallersMaxExpiryThatACancellationCovers() {
+    alice.pay(shop, 1, "first");
+    TestWallet restored = restoreWallet();
+    assertThat(pay(restored, 700, "car").status()).isEqualTo(Status.ABANDONED);
+    Supplier<PaymentResult> payWithinTenSeconds =
+        () ->
+            restored.join(
+                restored
+                    .getCore()
+                    .pay(
+                        restored
+                            .getCore()
+                            .validatePayment(new Payment(shop.getAddress(), 5, "tea")),
+                        new TransferOptions(
+                            shop.getHost().getLoop().currentTimeMillis() + 10_000, null),
+                        TIMEOUT));
+
+    assertThat(payWithinTenSeconds.get().reason()).isEqualTo(AbandonReason.EXPIRED);
+    simulation.runFor(Duration.ofSeconds(21));
+    assertThat(shop.getBalance()).isEqualTo(1);
+
+    assertThat(payWithinTenSeconds.get().status()).isEqualTo(Status.FINAL);
   }
 
   private TestWallet restoreWallet() {
