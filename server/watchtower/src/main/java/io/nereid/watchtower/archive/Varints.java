@@ -27,6 +27,10 @@ public final class Varints {
   }
 
   public static long readVarint(Decoder in) {
+    if (in.peekByte() < 0x80) {
+      long small = in.readByte();
+      return small >>> 1 ^ -(small & 1);
+    }
     long word = in.remaining() < Long.BYTES ? -1 : Long.reverseBytes(in.getLong(in.position()));
     long ends = ~word & ~VALUE_BITS;
     if (ends != 0) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A block's header and the layout of its entries, with which one entry is read and proved without
- * the rest. A <em>slice</em> of 4 entries is the unit of a read. Each <em>group</em> of 16 has its
+ * the rest. A <em>slice</em> of 2 entries is the unit of a read. Each <em>group</em> of 16 has its
  * own checksum and a computable offset, so it is read alone too.
  *
  * <pre>
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  *           path from the group's root to the block's
  * </pre>
  *
- * <p>A path hashes the entry's slice, since stored leaves would triple the size
+ * <p>A path hashes the entry's slice, since stored leaves would nearly double the size
  * (journal/block-log.md). Slices need checksums, since a leaf covers neither the signature nor the
  * opening.
  */
 public final class BlockOutline {
   private static final int GROUP_HEIGHT = 4;
-  private static final int SLICE_HEIGHT = 2;
+  private static final int SLICE_HEIGHT = 1;
   public static final int GROUP_SIZE = 1 << GROUP_HEIGHT;
   public static final int SLICE_SIZE = 1 << SLICE_HEIGHT;
 

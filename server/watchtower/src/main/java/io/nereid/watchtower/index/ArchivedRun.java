@@ -53,7 +53,7 @@ final class ArchivedRun extends Run {
   }
 
   @Override
-  RecordArray loadChunk(long pageIndex) {
+  RecordArray loadChunk(long pageIndex, IndexKey key, long sequence, int aboveCount) {
     return loadCached(pageIndex, () -> readPage(pageIndex));
   }
 

@@ -139,9 +139,14 @@ public final class IndexView implements AutoCloseable {
     boolean hasFloor = false;
     for (int i = 0; i < localSources.size() && !hasFloor; i++) {
       sources.add(localSources.get(i));
-      hasFloor =
-          (i < localSources.size() - 1 || !archivedSources.isEmpty())
-              && localSources.get(i).findFloor(key, fromSequence) != null;
+      IndexEntry floor =
+          i < localSources.size() - 1 || !archivedSources.isEmpty()
+              ? localSources.get(i).findFloor(key, fromSequence)
+              : null;
+      if (floor != null && floor.sequence() == fromSequence && limit == 1) {
+        return List.of(floor);
+      }
+      hasFloor = floor != null;
     }
     if (!hasFloor && !isAboveArchive(parentKey, fromSequence)) {
       sources.addAll(selectOldSources(key, fromSequence));

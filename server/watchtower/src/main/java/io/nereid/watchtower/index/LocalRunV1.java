@@ -13,7 +13,7 @@ final class LocalRunV1 extends LocalRun {
   }
 
   @Override
-  RecordArray loadChunk(long chunkIndex) {
+  RecordArray loadChunk(long chunkIndex, IndexKey key, long sequence, int aboveCount) {
     return loadDirectory(chunkIndex);
   }
 

@@ -60,10 +60,11 @@ final class PackedRun extends LocalRun {
   }
 
   @Override
-  RecordArray loadChunk(long chunkIndex) {
+  RecordArray loadChunk(long chunkIndex, IndexKey key, long sequence, int aboveCount) {
     byte[] leaf = loadLeaf(chunkIndex / LEAF_CHUNKS);
-    RecordArray records = new RecordArray(leaf[DENSE_FLAG_OFFSET] == 0 ? 20 : 80);
-    RecordDeltas.decode(openChunk(leaf, (int) (chunkIndex % LEAF_CHUNKS)), records);
+    RecordArray records = new RecordArray(2);
+    RecordDeltas.decodeAround(
+        openChunk(leaf, (int) (chunkIndex % LEAF_CHUNKS)), records, key, sequence, aboveCount);
     return records;
   }
 

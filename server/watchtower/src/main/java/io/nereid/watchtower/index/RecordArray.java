@@ -116,6 +116,10 @@ public final class RecordArray {
     return records;
   }
 
+  void truncate(int newSize) {
+    size = newSize;
+  }
+
   void clear() {
     size = 0;
   }

@@ -6,6 +6,8 @@ import io.nereid.watchtower.archive.Varints;
 
 /** Sorted index records, each as its differences from the previous one. */
 final class RecordDeltas {
+  private static final IndexKey LOWEST_KEY = new IndexKey(Long.MIN_VALUE, Integer.MIN_VALUE);
+
   private long keyHigh;
   private int keyLow;
   private long sequence;
@@ -37,11 +39,21 @@ final class RecordDeltas {
 
   /** Adds the series that fills {@code in} to {@code records}. */
   static void decode(Decoder in, RecordArray records) {
+    decodeAround(in, records, LOWEST_KEY, Long.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Adds the last record of the series that is not above the given one, if any, and up to {@code
+   * aboveCount} after it.
+   */
+  static void decodeAround(
+      Decoder in, RecordArray records, IndexKey key, long floorSequence, int aboveCount) {
+    int initialSize = records.size();
     long keyHigh = 0;
     int keyLow = 0;
     long sequence = 0;
     long location = 0;
-    while (in.remaining() > 0) {
+    for (int remaining = aboveCount; remaining > 0 && in.remaining() > 0; ) {
       int offset = (int) Varints.readVarint(in);
       if (offset < 0) {
         offset = ~offset;
@@ -51,6 +63,12 @@ final class RecordDeltas {
       }
       sequence += Varints.readVarint(in);
       location += Varints.readVarint(in);
+      int order = IndexKey.compareKeys(keyHigh, keyLow, key.high(), key.low());
+      if (order > 0 || (order == 0 && sequence > floorSequence)) {
+        remaining--;
+      } else {
+        records.truncate(initialSize);
+      }
       records.add(keyHigh, keyLow, sequence, location, offset);
     }
   }

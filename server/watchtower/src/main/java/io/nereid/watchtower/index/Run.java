@@ -123,8 +123,12 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
   /** Returns the last chunk whose first record is not above the given one, or chunk 0. */
   abstract long findChunk(IndexKey key, long sequence);
 
-  /** Returns records that nobody may modify. A failed checksum marks the run as damaged. */
-  abstract RecordArray loadChunk(long chunkIndex);
+  /**
+   * Returns at least the chunk's last record that is not above the given one, and the {@code
+   * aboveCount} after it, as far as it has them. Nobody may modify the result. A failed checksum
+   * marks the run as damaged.
+   */
+  abstract RecordArray loadChunk(long chunkIndex, IndexKey key, long sequence, int aboveCount);
 
   /** Reads a page from the storage, for a scan. */
   abstract RecordArray readPage(long pageIndex);
@@ -136,7 +140,7 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
     if (chunkCount == 0) {
       return null;
     }
-    RecordArray chunk = loadChunk(findChunk(key, sequence));
+    RecordArray chunk = loadChunk(findChunk(key, sequence), key, sequence, 1);
     int count = chunk.countUpTo(key, sequence);
     if (chunk.hasKey(count - 1, key)) {
       return chunk.getEntry(count - 1);
@@ -159,7 +163,7 @@ abstract sealed class Run implements EntrySource permits LocalRun, ArchivedRun {
     for (long chunkIndex = findChunk(key, fromSequence - 1);
         chunkIndex < chunkCount && entries.size() < limit;
         chunkIndex++) {
-      RecordArray chunk = loadChunk(chunkIndex);
+      RecordArray chunk = loadChunk(chunkIndex, key, fromSequence - 1, limit - entries.size());
       for (int index = chunk.countUpTo(key, fromSequence - 1); index < chunk.size(); index++) {
         if (entries.size() >= limit || !chunk.hasKey(index, key)) {
           return;

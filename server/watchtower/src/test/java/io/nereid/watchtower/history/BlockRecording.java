@@ -43,6 +43,7 @@ final class BlockRecording {
         IntStream.range(0, zoneCount)
             .mapToObj(zone -> new ScriptedZone(genesis, zone, keys.get(zone), channelCount, random))
             .toList();
+    zones.forEach(zone -> zone.hasRandomPriorHashes = true);
     try (var output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       for (int round = 0; round < roundCount; round++) {
         for (ScriptedZone zone : zones) {

@@ -21,7 +21,7 @@ class IdleCheckpointTest {
 
   private final List<CheckpointEvidence> expected = new ArrayList<>();
   private final StoreFixture fixture =
-      new StoreFixture(1, StoreFixture.UNTRIMMED_OPTIONS, ZONE_COUNT);
+      new StoreFixture(1, new StoreOptions(48, 1 << 20, 96 << 10, 1 << 20, 2, 1 << 20), ZONE_COUNT);
   private final StoreFixture.Leader leader = startZone();
 
   @Test
@@ -50,14 +50,10 @@ class IdleCheckpointTest {
     }
     fixture.simulation.runFor(Duration.ofSeconds(1));
     getHost().crash();
-    String path =
-        getHost().getDrive().listPaths().stream()
-            .filter(it -> it.endsWith(".log") && parseStart(it) <= basePosition)
-            .toList()
-            .getLast();
     getHost()
         .getDrive()
-        .corruptByte(path, FIRST_RECORD_OFFSET + (int) (basePosition - parseStart(path)) + 1_000);
+        .corruptByte(
+            "/blocks/0000000000000000.log", FIRST_RECORD_OFFSET + (int) basePosition + 1_000);
     getHost().start();
     fixture.simulation.runFor(Duration.ofSeconds(5));
     fixture.watchtowers.subList(1, 3).forEach(Host::crash);
@@ -113,10 +109,6 @@ class IdleCheckpointTest {
       assertThat(fixture.read(0, 0, history -> history.readCheckpoint(epoch)))
           .contains(expected.get(index));
     }
-  }
-
-  private static long parseStart(String path) {
-    return Long.parseLong(path, path.length() - 20, path.length() - 4, 16);
   }
 
   private Host getHost() {

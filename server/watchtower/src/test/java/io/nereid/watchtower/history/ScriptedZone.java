@@ -40,6 +40,9 @@ final class ScriptedZone {
   /** Nothing confirms such a payment, so its block stays in the watchtowers' logs. */
   boolean paysOtherZones = true;
 
+  /** Keeps a benchmark's blocks from packing better than real ones. */
+  boolean hasRandomPriorHashes;
+
   private final Hash networkId;
   private final int zoneCount;
   private final int channelCount;
@@ -65,8 +68,13 @@ final class ScriptedZone {
     this.placeholder = key.sign(Domain.BOOKS, accumulator.toBooks());
   }
 
+  /** The low half of the key's second word is {@code index}. Like a real key, it has few zeros. */
   static Address getChannel(int zone, int index) {
-    return new Address(zone, new PublicKey(new Hash(zone, index, 0, 0)));
+    Hash seed = new Hash(zone, index, 0, 0);
+    long indexWord = seed.mixWith(2) << Integer.SIZE | index;
+    return new Address(
+        zone,
+        new PublicKey(new Hash(seed.mixWith(1), indexWord, seed.mixWith(3), seed.mixWith(4))));
   }
 
   long getHeight() {
@@ -129,7 +137,7 @@ final class ScriptedZone {
             recipient,
             random.nextInt(1, 100),
             sequence,
-            Hash.ZERO,
+            drawPriorHash(),
             0,
             reference,
             opening);
@@ -218,6 +226,10 @@ final class ScriptedZone {
 
   private CreditOpening createOpening(Address channel) {
     long sequence = creditSequences.getOrDefault(channel, 0L) + 1;
-    return new CreditOpening(sequence, Hash.ZERO, 0, Totals.ZERO, Hash.generate(random));
+    return new CreditOpening(sequence, drawPriorHash(), 0, Totals.ZERO, Hash.generate(random));
+  }
+
+  private Hash drawPriorHash() {
+    return hasRandomPriorHashes ? Hash.generate(random) : Hash.ZERO;
   }
 }

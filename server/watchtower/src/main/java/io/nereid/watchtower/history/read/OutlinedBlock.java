@@ -41,7 +41,7 @@ final class OutlinedBlock extends ProvenEntries {
   record Location(long blockPosition, long outlinePosition, int outlineOffset) {}
 
   /** The first read of an outline covers the groups of a block of up to 32 entries. */
-  private static final int OUTLINE_PREFIX_BYTES = 736;
+  private static final int OUTLINE_PREFIX_BYTES = 1_040;
 
   /** The verified bytes of a slice, and what has been computed from them. */
   private static final class Slice {
