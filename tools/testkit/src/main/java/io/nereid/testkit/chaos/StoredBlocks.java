@@ -8,6 +8,7 @@ import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.history.log.BlockStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,8 @@ final class StoredBlocks {
         byte[] record = cursor.readNext();
         // The log's other records have format versions above 127.
         if (record != null && record[0] > 0) {
-          run.getChecker().recordSignedBlock(ReleaseTopics.BLOCKS.codec().decode(record));
+          byte[] payload = BlockRecord.decodePayload(record, log::read);
+          run.getChecker().recordSignedBlock(ReleaseTopics.BLOCKS.codec().decode(payload));
           blockCount++;
         }
       }
