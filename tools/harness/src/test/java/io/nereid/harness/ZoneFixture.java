@@ -3,9 +3,13 @@ package io.nereid.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.CheckpointBooks;
 import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.block.Books;
+import io.nereid.protocol.block.BooksAccumulator;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
@@ -94,6 +98,23 @@ abstract class ZoneFixture {
     host.getDrive().wipe();
   }
 
+  /** Does what a watchtower does with a checkpoint whose books the leader has omitted. */
+  private SignedBlock restoreBooks(SignedBlock block) {
+    if (block.entries().size() != 1
+        || !(block.entries().getFirst() instanceof Entry.Checkpoint checkpoint)
+        || !checkpoint.books().equals(CheckpointBooks.OMITTED)) {
+      return block;
+    }
+    BooksAccumulator books =
+        new BooksAccumulator(Books.createEmpty(cluster.getGenesis().zones().size()));
+    sentBlocks
+        .headMap(block.header().height())
+        .values()
+        .forEach(prior -> prior.entries().forEach(books::apply));
+    return new SignedBlock(
+        block.signedHeader(), List.of(CheckpointBooks.withBooks(checkpoint, books.toBooks())));
+  }
+
   private SimulatedCluster createCluster() {
     network.addMessageObserver(
         message ->
@@ -115,7 +136,8 @@ abstract class ZoneFixture {
 
   private void recordBlock(SignedBlock block) {
     BlockHeader header = block.header();
-    BlockHeader first = sentBlocks.computeIfAbsent(header.height(), _ -> block).header();
+    BlockHeader first =
+        sentBlocks.computeIfAbsent(header.height(), _ -> restoreBooks(block)).header();
     if (first.generation() == header.generation() && !first.equals(header)) {
       conflictingHeaders.add(header);
     }
