@@ -19,6 +19,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
@@ -163,8 +164,12 @@ class GrantApiTest extends ZoneFixture {
               .blocks();
       assertThat(blocks.addAll(page)).isTrue();
     }
-    assertThat(blocks)
-        .isEqualTo(List.copyOf(sentBlocks.headMap((long) blocks.size(), true).values()));
+    // A sent checkpoint may omit its books. ProvenBlock checks the entries against the header.
+    assertThat(blocks.stream().map(block -> ProvenBlock.of(block).getHeader()))
+        .isEqualTo(
+            sentBlocks.headMap((long) blocks.size(), true).values().stream()
+                .map(SignedBlock::header)
+                .toList());
     ServiceToken token = ServiceToken.sign(networkId, feed, alice.getTime());
     assertThat(
             Stream.of(
