@@ -1,7 +1,7 @@
 # Losing a site
 
 `chaos --scenario lost-site` pauses a third of the servers, watchtowers and gateways, for each of three sites in turn. A pause closes no connection, so every peer and client must time out.
-The first site has the ledger, which has no copy yet. The bounds are the targets: every zone pays again within 1 s, and p99 is at most twice its usual value from 5 s on and during the return.
+The runs below had one ledger process, in the first site; each site now takes the leader of its [copies](ledger-copies.md). The bounds are the targets: every zone pays again within 1 s, and p99 is at most twice its usual value from 5 s on and during the return.
 
 Model-run, with 4 zones at 300 payments a second, on 8 shared cores at a machine load of 57 to 81. Every payment became final, and P1 to P5 held. The bounds were missed.
 

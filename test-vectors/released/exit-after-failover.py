@@ -107,8 +107,12 @@ try:
     destroy_copy("ledger")
     if GATEWAY_COUNT != "0":
         check_exit("alice", 7_000)
-    # Without gateways the wallets know only this copy, which returns empty and forwards to the leader.
+    # Without gateways the wallets know only this copy. They find its replacement, which forwards to the leader.
+    run_command(CURRENT, "operator", "replace", "ledger", "--peer-port=7410", "--http-port=7411", "--deployment", cluster)
+    nodes["ledger"]["url"] = "http://127.0.0.1:7411"
     restart_copy("ledger")
+    run_wallet("carol", "create", "--cluster", cluster / "client.json")
+    run_wallet("carol", "deposit", "1")
     check_exit("bob", 3_000)
 finally:
     stop_processes()

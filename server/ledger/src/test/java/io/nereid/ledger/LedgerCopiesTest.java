@@ -8,6 +8,8 @@ import static io.nereid.ledger.LedgerFixture.ZONE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
 import io.nereid.peer.watchtower.BlockId;
@@ -178,6 +180,43 @@ class LedgerCopiesTest {
     cluster.simulation.getNetwork().heal();
     cluster.simulation.runUntil(() -> !heads.isEmpty(), FAILOVER_TIMEOUT);
     assertThat(heads.getFirst().getHeight()).isGreaterThan(newestHeight);
+  }
+
+  @Test
+  void twoCopiesThatClaimToLeadCauseNoExtraSubscriptions() {
+    startCluster(1, COPIES);
+    Host deposed = deposeLeader();
+    cluster.waitForBlocks(2);
+    AtomicInteger requestCount = new AtomicInteger();
+    cluster.simulation.getNetwork().addMessageObserver(it -> requestCount.addAndGet(it.topicId() == LedgerTopics.REQUESTS.id() ? 1 : 0));
+
+    deposed.resume();
+    cluster.simulation.runFor(LedgerTopics.RENEWAL_PERIOD.multipliedBy(2));
+
+    assertThat(requestCount).hasValue(2 * NodeId.LEDGER_COPIES.size());
+  }
+
+  @Test
+  void replacementStartsFromABackupOfAnotherCopy() {
+    startCluster(1, COPIES);
+    DebitEvidence debit = includeDebit();
+    cluster.waitForBlocks(100);
+    Host leader = waitForLeader();
+    DiskImage backup = leader.getDrive().copyImage();
+    cluster.waitForBlocks(5);
+    Host replaced = listOthers(leader).getFirst();
+    replaced.losePower();
+    replaced.getDrive().restoreImage(backup);
+    replaced.getDrive().listPaths().stream()
+        .filter(path -> !path.startsWith("/blocks/") && !path.equals("/contract-snapshot"))
+        .forEach(replaced.getDrive()::deleteFile);
+
+    replaced.start();
+    waitUntilCaughtUp();
+
+    assertThat(getGauge(replaced, "fetched_blocks_total")).isLessThan(10);
+    makeLeader(replaced);
+    assertThat(listTransfers(debit)).containsExactly(IncomingTransfer.of(debit));
   }
 
   @Test

@@ -263,13 +263,6 @@ public final class LedgerClient {
     network.listLedgerNodes().forEach(copy -> network.send(copy, LedgerTopics.REQUESTS, request));
   }
 
-  private void followLeader(NodeId copy) {
-    if (!copy.equals(leader)) {
-      leader = copy;
-      renewSubscription();
-    }
-  }
-
   private long getHeight() {
     return head == null ? 0 : head.getHeight();
   }
@@ -301,7 +294,7 @@ public final class LedgerClient {
               .filter(call -> call.request.nonce().equals(nonce))
               .forEach(call -> call.complete(nonce));
       case HeaderConfirmed(CheckHeader request) -> completeCalls(checkCalls, request, request);
-      case LedgerTopics.Leading _ -> followLeader(sender);
+      case LedgerTopics.Leading _ -> leader = sender;
       case FreshHead fresh -> receiveFreshHead(fresh);
       case ClaimResults results -> finishRequest(results.requestId(), response);
       case ReceiptHeights heights -> finishRequest(heights.requestId(), response);
