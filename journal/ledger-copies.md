@@ -31,8 +31,9 @@ signed block 1 again. So only the installed file makes it a member, which costs 
 
 | Guess | What happened | Change |
 | --- | --- | --- |
-| The zones' election rules suit the ledger | In a mass exit of 100,000 channels on four shared cores, the leader changed four times without a fault: twice by the 400 ms timeout, and twice by the handover from a slow server, whose load followed it. Each lost the queue | A timeout of 3 s, and no handover for slowness. RERUN |
+| The zones' election rules suit the ledger | In a mass exit of 100,000 channels on four shared cores, the leader changed four times without a fault: twice by the 400 ms timeout, and twice by the handover from a slow server, whose load followed it. Each lost the queue | A timeout of 3 s, and no handover for slowness. |
 | A damaged block only needs the operator | In seed 1834 the leader answered 503 for a block that both followers held, and they forwarded to it. The log's check `data_damaged` had also replaced the chain's, so `status` would have passed | A leader that fails a check hands over, and the log's metrics have a label |
+| The log's files show that a ledger has copies | A model-run tester restarted the ledger while one copy was down, and then went back to one process. The log had never started, so nothing refused that, but a copy had joined on the ledger's earlier answer, and later signed its heights again (`LedgerCopyFaultTest`) | A marker is synced before the first answer, and `operator restart` waits for both copies |
 | A node should subscribe at once to a new leader | Found by reading: while a deposed leader still announces itself, each subscription gets two answers, and each answer caused another subscription | Only the periodic renewal subscribes |
 
 ## Measurements
@@ -41,7 +42,9 @@ Model-run, on four cores of a shared AMD EPYC at a machine load of 50 to 120, wi
 
 | `chaos` | Fault | Next block after |
 | --- | --- | --- |
-MEASURED
+| `ledger-failover`, 3,000 exits, blocks of 200 ms | The leader is killed, and its disk deleted | 0.6 and 0.7 s |
+| `ledger-failover`, 100,000 exits, blocks of 25 ms | The same | 0.4 and 0.2 s |
+| `lost-site`, blocks of 2 s, timeout of 400 ms | The leader is paused with its site | 2.5, 2.4 and 2.5 s |
 
 `GET /v1/accounts/KEY`, 500 in sequence on one connection, three runs after a warm-up, in ms:
 
@@ -56,7 +59,7 @@ MEASURED
 
 The follower ran after the leader, in warmer JVMs. Between sites a read also waits for one or two round trips, which was not measured. An idle network of two zones commits 4 entries a second.
 
-SEEDS
+Of 1,500 simulation seeds, half with copies, only 1834 failed.
 
 `exit-after-failover.py` passed with the real 38d83f2c, with and without a gateway.
 

@@ -249,6 +249,9 @@ final class Chain {
           "%s ends at block %d, so block %d cannot follow"
               .formatted(store, getLastHeight(), header.height()));
     }
+    if (header.height() == getLastHeight()) {
+      requireSameEffects(header, header.computeHash().equals(computePriorHash()));
+    }
     return header.height() > getLastHeight();
   }
 

@@ -15,7 +15,9 @@ import io.nereid.replication.ServerLatency;
 import io.nereid.replication.SingleMemberLog;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.metrics.LabeledMetrics;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
@@ -40,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class LedgerCopy {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerCopy.class);
   private static final String LOG_DIRECTORY = "replicated-log";
+  private static final String MARKER_NAME = "has-copies";
   private static final int MAX_FRAGMENT_BYTES = 1 << 20;
 
   private static final Codec<Fragment> FRAGMENT_CODEC = Codec.of(Fragment.class).withVersion(1);
@@ -83,11 +86,25 @@ final class LedgerCopy {
         env.metrics()
             .registerTimer("nereid_ledger_block_seconds", "Time to build and commit a block");
     this.catchUp = new CatchUp(env, chain);
-    if (!hasPeers && !env.disk().openDirectory(LOG_DIRECTORY).listFiles().isEmpty()) {
+    recordMembership();
+  }
+
+  /**
+   * A peer that has heard from this copy relies on it never to make a block alone again, even if
+   * the log never starts. So the marker is durable before the first answer.
+   */
+  private void recordMembership() {
+    Disk disk = env.disk();
+    boolean hasMarker = disk.listFiles().contains(MARKER_NAME);
+    if (hasPeers && !hasMarker) {
+      new AtomicFile(disk, MARKER_NAME).write(new byte[0]);
+    } else if (!hasPeers && hasMarker) {
       throw new IllegalStateException(
-          "%s/%s belongs to a ledger of three copies, but %s lists one; install the current file"
-              .formatted(env.disk(), LOG_DIRECTORY, ClientConfig.FILE_NAME));
+          "%s belongs to a ledger of three copies, but %s lists one; install the current file"
+              .formatted(disk, ClientConfig.FILE_NAME));
     }
+    // An earlier process may have ended between the marker's rename and its sync.
+    disk.syncDirectory();
   }
 
   void start() {

@@ -8,9 +8,8 @@ import static io.nereid.ledger.LedgerFixture.ZONE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.ledger.LedgerTopics;
 import io.nereid.peer.ledger.LedgerTopics.ZoneBlock;
 import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.api.ClaimResult;
@@ -41,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -188,7 +188,11 @@ class LedgerCopiesTest {
     Host deposed = deposeLeader();
     cluster.waitForBlocks(2);
     AtomicInteger requestCount = new AtomicInteger();
-    cluster.simulation.getNetwork().addMessageObserver(it -> requestCount.addAndGet(it.topicId() == LedgerTopics.REQUESTS.id() ? 1 : 0));
+    cluster
+        .simulation
+        .getNetwork()
+        .addMessageObserver(
+            it -> requestCount.addAndGet(it.topicId() == LedgerTopics.REQUESTS.id() ? 1 : 0));
 
     deposed.resume();
     cluster.simulation.runFor(LedgerTopics.RENEWAL_PERIOD.multipliedBy(2));

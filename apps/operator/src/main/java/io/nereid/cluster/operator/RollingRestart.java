@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RollingRestart {
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
+
+  /** A copy fetches this many in a few round trips. */
+  private static final int MAX_COPY_LAG_BLOCKS = 100;
+
   private static final String REFUSAL_ERROR = "Connection refused";
 
   private final Topology topology;
@@ -53,9 +57,10 @@ public final class RollingRestart {
   /** Returns the problems of the nodes that payments rely on while {@code process} is down. */
   public static List<Problem> listBlockers(
       Topology topology, NetworkHealth health, String process) {
-    if (health.nodes().stream()
-        .anyMatch(it -> it.isSingleLedger() && it.name().toString().equals(process))) {
-      return List.of(); // Copies that were added to it become ready only after this restart.
+    for (NodeStatus node : health.nodes()) {
+      if (node.isSingleLedger() && node.name().toString().equals(process)) {
+        return listLaggingCopies(health, node);
+      }
     }
     return Stream.concat(
             listPeerProblems(topology, health, process).stream(),
@@ -86,6 +91,31 @@ public final class RollingRestart {
             .filter(it -> it.node() != null && it.node().role() == NodeId.Role.LEDGER)
             .toList()
         : List.of();
+  }
+
+  /**
+   * Copies that were added to a single {@code ledger} become ready only after its restart, from
+   * which on it makes no block until both have caught up.
+   */
+  private static List<Problem> listLaggingCopies(NetworkHealth health, NodeStatus ledger) {
+    return health.nodes().stream()
+        .filter(node -> node.name().role() == NodeId.Role.LEDGER)
+        .filter(
+            node ->
+                node.status() == null || getHeight(node) < getHeight(ledger) - MAX_COPY_LAG_BLOCKS)
+        .map(
+            node ->
+                new Problem(
+                    node.name(),
+                    null,
+                    HealthCheck.LAGGING.getLabel(),
+                    true,
+                    "has not fetched the ledger's " + getHeight(ledger) + " blocks"))
+        .toList();
+  }
+
+  private static long getHeight(NodeStatus node) {
+    return Objects.requireNonNull(node.status()).path("height").asLong();
   }
 
   /** Returns every problem of the nodes that share a quorum with {@code process}. */

@@ -12,6 +12,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.KeyFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -105,6 +106,13 @@ class LedgerCopiesOperationTest {
                 cluster.getTopology(), operator.assessNetwork(), "ledger"))
         .hasSize(2);
 
+    Host added = simulation.getHost(NodeId.LEDGER_COPIES.getLast());
+    added.crash();
+    assertThatThrownBy(() -> restart.planRestarts(List.of("ledger")))
+        .hasMessageContainingAll("ledger was not stopped", "ledger-2", "has not fetched");
+    added.start();
+    operator.restartProcess("ledger-2");
+    simulation.runFor(Duration.ofSeconds(2));
     restart.restartProcesses(List.of("ledger"), operator::restartProcess, TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(operator.assessNetwork().problems()).isEmpty();
