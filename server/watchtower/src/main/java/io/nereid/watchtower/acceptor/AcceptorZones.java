@@ -11,6 +11,7 @@ import io.nereid.watchtower.acceptor.PeerTopics.Heartbeat;
 import io.nereid.watchtower.block.DecodedBlock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class AcceptorZones {
   private final Network network;
   private final Map<Integer, AssignedZone> zones = new TreeMap<>();
   private final Map<NodeId, List<Integer>> sharedZones = new LinkedHashMap<>();
+  private final Map<NodeId, ReportSelector> reportSelectors = new HashMap<>();
   private final LeaseLoans loans;
 
   AcceptorZones(AcceptorContext context) {
@@ -206,6 +208,11 @@ final class AcceptorZones {
             context.incarnations().isKeyEstablished(peer),
             loans.createRequest(peer),
             loans.createOffer(peer, peerZones),
-            peerZones.stream().map(zone -> getStore(zone).getTracker().createReport()).toList()));
+            reportSelectors
+                .computeIfAbsent(peer, _ -> new ReportSelector())
+                .selectReports(
+                    peerZones.stream()
+                        .map(zone -> getStore(zone).getTracker().createReport())
+                        .toList())));
   }
 }

@@ -22,6 +22,7 @@ public final class PeerTopics {
    * @param isReceiverKeyEstablished see {@link Incarnations}
    * @param borrowedHeight null unless the sender lacks the ledger; then the height of the
    *     receiver's last offer, or 0
+   * @param chains those that a {@link ReportSelector} has selected
    */
   public record Heartbeat(
       ProcessNumbers numbers,
