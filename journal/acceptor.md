@@ -89,3 +89,45 @@ Merging also kept a zone with few channels below the minimum for a flush, which 
 ## Syncing on the loop
 
 The question for separate machines: does a sync on the acceptor's loop shorten the release, where a wake-up takes 0.15 ms or, on a host that other tenants load, several? And what do the packed log and index write there?
+
+On a third of the full size, a block took this long from its arrival until it was checked and synced:
+
+| Cores that other tenants took of the host | 0.11 | 0.11 | 0.52 | 0.78 | 1.73 | 1.84 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Mean before the change, ms | 2.2 | 2.7 | 3.0 | 5.2 | 16.2 | 14.2 |
+
+So the time follows the cost of a wake-up. A block needed five: the sync thread, three interrupts (data, inode, flush) and the loop. A sync of up to 256 KiB now runs on the loop, while the mean sync takes under 10 ms.
+One run switched between both ways every 1.5 s, so both had the same hosts. These are the leaders' release stages:
+
+| Leader's host | Under 5 ms, on the loop | On a thread | Mean on the loop, ms | On a thread |
+| --- | --- | --- | --- | --- |
+| 1 | 19% | 14% | 11.1 | 12.1 |
+| 2 | 11% | 6% | 16.3 | 15.1 |
+| 3, with few blocks | 38% | 17% | 5.5 | 7.7 |
+
+The fast releases gain, and the mean of all did not move: 14.0 against 13.8 ms. In that run the acceptors took 1.5 and 2.4 ms on the two quiet hosts and 6.3 on the third, and a bare round trip 2.5 to 3 ms.
+**The acceptor is about a seventh of the release, and its limit is 0.5 ms.** The rest is between it and the leader's loop.
+The price is that a hung disk now stops the acceptor's heartbeats too, and so halts the node after 90 s. History also wakes the acceptor after an update only if the next one is waiting.
+
+| Not done | Why |
+| --- | --- |
+| Telling history of a sync only with the next release | It saves a wake-up a sync, but `StoreFaultTest` reads the synced height from history, and would have had to be weakened |
+| Overwriting zeros, which spares the inode's write | 0.31 ms against 0.45, for twice the bytes |
+| Shorter safepoints | The longest of 144 took 10.6 ms, and 8 took over 2. One of the three hosts lost 1.8 cores, and ZGC's own pauses are far shorter |
+
+### CPU on separate machines
+
+The three watchtowers took about 260 µs a payment before these changes and [the packed files](block-log.md), and 263 after them by the benchmark's count, in single runs on different hosts. **The target of 120 is missed.** The profile before them, in percent:
+
+| Part | Share | Why it stays |
+| --- | --- | --- |
+| Decoding and hashing blocks | 8 | The Merkle root and the books are what the acknowledgement promises |
+| The zones' signatures | 6 | One for each block of about six payments |
+| The acceptor's sockets, TLS and wake-ups | 13 | One frame in and out for each round |
+| Writes and syncs | 15 | A quarter is the host's first touch of new page cache |
+| Indexing, totals and conflict checks | 11 | Eight keys a payment, each a cache miss |
+| History's sockets and wake-ups | 10 | Three for each page |
+| Pages | 13 | |
+| Their tokens' signatures | 7 | They arrive one at a time, so no batch forms. A MAC from the leader, which has checked the token, would remove them |
+| Index files | 6 | |
+| The collector and the compiler | 7 | |

@@ -90,3 +90,15 @@ checksum is needed because a leaf covers neither the signature nor the opening.
 
 Decoding a whole block with and without it differed by less than the noise (1.4 to 2.9 against 1.8 to 2.5 us a payment). The outlines replace the cache
 of trees above. The page now takes [39 to 59 ms](user-calls.md#the-two-worst-gaps); `StoreBenchmark`'s reads were not timed again.
+
+## Packed runs
+
+At 32 bytes a record, the index and its merges were a quarter of a watchtower's writes. A local run now has the archive's encoding, in chunks of 255 bytes, so a lookup decodes at most 80 records.
+After each 127 pages comes a directory of their first records. The same 2.3 million payments took 172 MB instead of 554.
+
+- **Directories, and the pages of keys with many entries, are cached on the heap**, in 49 MiB. Each state of a page looks up two heights and a confirmation, and those pages are few. The last steps of the old binary search had read the file.
+- **A wrong guess:** decoding a whole chunk for each lookup would not matter. It was a sixth of a page's time. A lookup now stops at its record, and a ceiling that equals its floor is searched once.
+- A merge took 260 ns a record in a profile on separate machines, a third of it in the heap of cursors and a quarter in varints. A sorted array and varints without a loop replaced them, and were not timed alone.
+- A file is synced every 512 KiB instead of 2 MiB, since the block log's next sync waits for it.
+
+Runs of earlier releases are read as they are, until a merge replaces them.

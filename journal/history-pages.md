@@ -54,6 +54,21 @@ the outlines costs what reading does, 18 µs a payment, and ten-state pages for 
 Of a cold page's remaining 2.3 MB, the log is 0.9 and the index the rest: each state looks up two heights and a confirmation, and the last steps of those binary searches are
 not cached. A warm page is half kernel, at about 2 µs a read call. Mapping the files would save most of that, but a page fault in Java code delays every safepoint, the acceptor's too.
 
+### After packing
+
+The [packed log and index](block-log.md) changed the trade-off. The same benchmark, with keys and prior hashes that have no zeros, on a shared Xeon. The warm figures are the last two passes of each run.
+
+| Layout | Log and index, MB | Warm page of 10, µs; read calls | Cold page of 50: disk; CPU |
+| --- | --- | --- | --- |
+| Outlines with leaves | 3,162 + 554 | 186, 187 and 150, 159; 59 | 2,217 and 2,287 KB; 7.2 and 5.7 ms |
+| Packed, with the roots of four entries; first version | 2,270 + 166 | 260, 275 and 203, 196; 37 | 726 KB; 5.2 and 3.5 ms |
+| The same, with shorter lookups | The same | 168, 169 and 173, 169; 37 | 726 KB; 3.9 and 3.2 ms |
+| **Packed, with the roots of pairs** | 2,332 + 172 | 159, 151; 161, 162 and 155, 153; 39 | 735 KB; 3.2 to 3.8 ms |
+
+So a warm page costs what it did, and a cold one a third. **Both targets are still missed.** A third of a warm page is its read calls, and the rest is flat.
+A state and its confirmation are in two blocks, and each takes about two pages of 4 KiB. 256 KB allow 1.25 pages a state, which only a second copy reaches: the finished records above, for 0.8 to 0.9 KB a payment before packing.
+Clustering in the background writes that copy too, and reads the cold log to build it. The watchtowers still write more than their 4 KB, so there is no such copy.
+
 ## From the watchtower to the gateway
 
 The leader supplies the head, and the gateway [checks the watchtower's page against it](../docs/reads.md#pages).
