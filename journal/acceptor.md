@@ -123,7 +123,7 @@ The three watchtowers took about 260 µs a payment before these changes and [the
 | --- | --- | --- |
 | Decoding and hashing blocks | 8 | The Merkle root and the books are what the acknowledgement promises |
 | The zones' signatures | 6 | One for each block of about six payments |
-| The acceptor's sockets, TLS and wake-ups | 13 | One frame in and out for each round |
+| The acceptor's sockets, TLS, books and wake-ups | 17 | One frame in and out for each round |
 | Writes and syncs | 15 | A quarter is the host's first touch of new page cache |
 | Indexing, totals and conflict checks | 11 | Eight keys a payment, each a cache miss |
 | History's sockets and wake-ups | 10 | Three for each page |

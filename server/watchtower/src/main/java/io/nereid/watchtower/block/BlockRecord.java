@@ -4,6 +4,7 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.MalformedException;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.disk.CorruptDataException;
@@ -167,12 +168,23 @@ public final class BlockRecord {
     byte[] base =
         decodePayload(
             recordReader.apply(outline.getBasePosition()),
-            position -> {
-              throw new MalformedException("a checkpoint's base has a base at " + position);
+            _ -> {
+              throw createBaseFailure(outline);
             });
     applyMask(
         entry, 0, entry.length, base, PAYLOAD_ENTRIES_OFFSET, base.length - PAYLOAD_ENTRIES_OFFSET);
+    // A partly old file can hold another valid record at the base's position.
+    if (!Domain.ENTRY_LEAF
+        .hashWith(out -> out.writeRaw(entry))
+        .equals(outline.getSignedHeader().header().entriesRoot())) {
+      throw createBaseFailure(outline);
+    }
     return entry;
+  }
+
+  private static CorruptDataException createBaseFailure(BlockOutline outline) {
+    return new CorruptDataException(
+        "the record at position " + outline.getBasePosition() + " is not a checkpoint's base");
   }
 
   private static BlockOutline readOutline(byte[] record) {
