@@ -1,6 +1,5 @@
 package io.nereid.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.nereid.crypto.Ed25519;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.replication.ServerLatency;
@@ -8,7 +7,6 @@ import io.nereid.runtime.logging.LogWriter;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +48,10 @@ final class NodeProcess {
   /** Starts them in parallel, since each reads its own snapshot and log. */
   private static List<HostedNode> startNodes(List<HostedNode.Directories> directories) {
     Executor threads = task -> Thread.ofPlatform().daemon().name("node-start").start(task);
-    ServerLatency latency = new ServerLatency(NodeProcess::readCpuNanosPerCore);
+    ServerLatency latency =
+        directories.getFirst().config().readSettings().name().role() == NodeId.Role.ZONE
+            ? new ServerLatency(HostProbe.start())
+            : new ServerLatency();
     int count = directories.size();
     List<CompletableFuture<HostedNode>> starts =
         IntStream.range(0, count)
@@ -71,11 +72,6 @@ final class NodeProcess {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  private static long readCpuNanosPerCore() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
-        / Runtime.getRuntime().availableProcessors();
   }
 
   /** A replica whose heap fills up before its zones do could not even restart. */

@@ -78,6 +78,7 @@ sealed interface Message {
    * @param serviceNanos see {@link ServiceTimes}
    * @param slowNanos the service time for which it recently gave up the leadership, or 0
    * @param leaderCount the groups that the sender's server leads
+   * @param hostNanos how late an idle thread is woken on its machine
    */
   @Variant(14)
   record Status(
@@ -87,7 +88,8 @@ sealed interface Message {
       boolean agreesWithOtherPeer,
       long serviceNanos,
       long slowNanos,
-      int leaderCount)
+      int leaderCount,
+      long hostNanos)
       implements Message {}
 
   /** The sender is shutting down, so a leader must not hand over to it. */

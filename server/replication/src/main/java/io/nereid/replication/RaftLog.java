@@ -428,7 +428,8 @@ public final class RaftLog implements ReplicatedLog {
                 comparison.agreesWithOtherPeer(peer),
                 serviceTimes.getServerNanos(),
                 serviceTimes.getSlowNanos(),
-                serviceTimes.countServerLeaders()));
+                serviceTimes.countServerLeaders(),
+                serviceTimes.getHostNanos()));
       }
     }
   }

@@ -3,9 +3,9 @@ package io.nereid.replication;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +18,20 @@ public final class ServerLatency {
    */
   private static final long HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** What a real process can measure. Thread-safe. */
+  public interface Probe {
+    /** Returns the process's CPU time, divided by the number of its cores. */
+    long getCpuNanosPerCore();
+
+    /** Returns how late an otherwise idle thread has lately been woken, if that is measured. */
+    default OptionalLong findLatenessNanos() {
+      return OptionalLong.empty();
+    }
+  }
+
   private final Map<NodeId, Long> nanosByReplica = new ConcurrentHashMap<>();
   private final Set<NodeId> leaders = ConcurrentHashMap.newKeySet();
-  private final LongSupplier cpuNanosPerCore;
+  private final Probe probe;
   private @Nullable Long lastHandoverNanos;
 
   /** For a process whose CPU time is unknown. */
@@ -28,9 +39,8 @@ public final class ServerLatency {
     this(() -> 0);
   }
 
-  /** {@code cpuNanosPerCore} is the process's CPU time, divided by the number of its cores. */
-  public ServerLatency(LongSupplier cpuNanosPerCore) {
-    this.cpuNanosPerCore = cpuNanosPerCore;
+  public ServerLatency(Probe probe) {
+    this.probe = probe;
   }
 
   void recordServiceTime(NodeId replica, long nanos) {
@@ -41,8 +51,8 @@ public final class ServerLatency {
     return nanosByReplica.values().stream().reduce(0L, Math::max);
   }
 
-  long getCpuNanosPerCore() {
-    return cpuNanosPerCore.getAsLong();
+  Probe getProbe() {
+    return probe;
   }
 
   void setLeading(NodeId replica, boolean isLeading) {

@@ -31,6 +31,7 @@ final class ServiceTimes {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofHours(1).toNanos();
   private static final int BACKOFF_FACTOR = 8;
+  private static final long HOST_MARGIN_NANOS = Duration.ofMillis(1).toNanos() / 2;
 
   private final EventLoop loop;
   private final NodeId localNode;
@@ -44,6 +45,14 @@ final class ServiceTimes {
   private long windowStartCpuNanos;
   private long windowStartProcessNanos;
   private long serviceNanos;
+
+  /**
+   * How late an idle thread is woken here. Unlike the service time, it omits this loop's own queue.
+   */
+  private long hostNanos;
+
+  private boolean isDiskSlow;
+
   private int score;
   private int slowWindowCount;
 
@@ -60,7 +69,7 @@ final class ServiceTimes {
     startNanos = loop.nanoTime();
     windowStartNanos = startNanos;
     windowStartCpuNanos = loop.getCpuNanos();
-    windowStartProcessNanos = server.getCpuNanosPerCore();
+    windowStartProcessNanos = server.getProbe().getCpuNanosPerCore();
     backoffEndNanos = windowStartNanos;
   }
 
@@ -81,6 +90,10 @@ final class ServiceTimes {
 
   long getServerNanos() {
     return server.getMaxNanos();
+  }
+
+  long getHostNanos() {
+    return hostNanos;
   }
 
   long getSlowNanos() {
@@ -157,7 +170,10 @@ final class ServiceTimes {
     long cpuNanos = loop.getCpuNanos();
     serviceNanos = (long) Math.max(syncNanos.getAverage(), latenessNanos.getAverage());
     server.recordServiceTime(localNode, serviceNanos);
-    long processNanos = server.getCpuNanosPerCore();
+    hostNanos = server.getProbe().findLatenessNanos().orElse((long) latenessNanos.getAverage());
+    // A sync's time includes a wait for this loop.
+    isDiskSlow = isMuchSlower((long) syncNanos.getAverage(), (long) latenessNanos.getAverage());
+    long processNanos = server.getProbe().getCpuNanosPerCore();
     // A loop that gets most of a core, or a process that gets most of its cores, is slow from its
     // load, which would follow the leadership.
     long busyNanos =
@@ -187,12 +203,17 @@ final class ServiceTimes {
         : faster;
   }
 
-  /** Each group that a peer leads beyond one raises the bar, since it would be slower with more. */
+  /**
+   * The cause must be this machine, since a load would follow the leadership. Each group that a
+   * peer leads beyond one raises the bar, since it would be slower with more.
+   */
   private List<NodeId> filterFaster(Collection<NodeId> peers, ToLongFunction<Message.Status> time) {
     return peers.stream()
         .filter(
             peer ->
                 reports.containsKey(peer)
+                    && (isDiskSlow
+                        || hostNanos > 2 * reports.get(peer).hostNanos() + HOST_MARGIN_NANOS)
                     && isMuchSlower(
                         serviceNanos / Math.max(1, getLeaderCount(peer)),
                         time.applyAsLong(reports.get(peer))))

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -451,6 +452,18 @@ class RaftLogTest extends RunningGroupFixture {
     setOtherLeader(leader, true);
     runMillis(500);
     assertThat(group.waitForLeader()).isSameAs(follower);
+  }
+
+  @Test
+  void keepsALeaderWhoseLoopIsLateOnAMachineLikeItsPeersUnlessItsDiskIsSlow() {
+    group.hostLatenessNanos = OptionalLong.of(Duration.ofMillis(2).toNanos());
+    preferCurrentLeader();
+    starveLeader(10_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    leader.getDrive().setLatency(Duration.ofMillis(100));
+    runMillis(4_000);
+    assertThat(group.waitForLeader()).isNotSameAs(leader);
   }
 
   private void setOtherLeader(Host host, boolean isLeading) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -37,10 +38,13 @@ final class ReplicaGroup {
 
   /** By replica. A test can add other groups' leaders to them. */
   final List<ServerLatency> servers =
-      Stream.generate(() -> new ServerLatency(this::getCpuNanosPerCore)).limit(3).toList();
+      Stream.generate(() -> new ServerLatency(new Probe())).limit(3).toList();
 
   /** Whether every process uses all its cores. */
   boolean isSaturated;
+
+  /** What an idle thread measures on every host. */
+  OptionalLong hostLatenessNanos = OptionalLong.empty();
 
   private long proposalCount;
   int commandBytes = 16;
@@ -72,8 +76,16 @@ final class ReplicaGroup {
     replicas[env.network().getLocalNode().index()] = new Replica(env, generation);
   }
 
-  private long getCpuNanosPerCore() {
-    return isSaturated ? simulation.getElapsedTime().toNanos() : 0;
+  private final class Probe implements ServerLatency.Probe {
+    @Override
+    public long getCpuNanosPerCore() {
+      return isSaturated ? simulation.getElapsedTime().toNanos() : 0;
+    }
+
+    @Override
+    public OptionalLong findLatenessNanos() {
+      return hostLatenessNanos;
+    }
   }
 
   Replica getReplica(Host host) {
