@@ -24,7 +24,7 @@ public final class ReadAuthorizer {
   private static final Codec<ReadAuthorization> CODEC = Codec.of(ReadAuthorization.class);
 
   /** A verification starts this long after the last one, or once it has a full batch. */
-  private static final long INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int FULL_BATCH_SIZE = 32;
 
