@@ -119,7 +119,8 @@ final class HostedNode {
         isReplica ? NettyEventLoop.start("clients" + index, workerCount, NodeProcess::halt) : loop;
     ClientEnvironment clients =
         isReplica
-            ? new ClientEnvironment(httpLoop, network.openGatewayLane(httpLoop), new Router(), loop)
+            ? new ClientEnvironment(
+                httpLoop, network.openGatewayLane(httpLoop), new Router(), httpLoop, loop)
             : null;
     loop.runAndWait(() -> network.reconfigure(newest.topology(), listRevokedSerials(newest)));
     Router router = new Router();

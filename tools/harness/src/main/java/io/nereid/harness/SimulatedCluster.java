@@ -283,6 +283,7 @@ public final class SimulatedCluster {
                               env.loop(),
                               env.network(),
                               process.router(),
+                              simulation.getHost(node.name()).createDelayedExecutor(),
                               simulation.getHost(node.name()).createDelayedExecutor()),
                           genesis,
                           installed,

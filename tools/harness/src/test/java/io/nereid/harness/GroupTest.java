@@ -187,6 +187,7 @@ class GroupTest {
                         host.getLoop(),
                         host.getEnvironment().network(),
                         new Router(),
+                        host.getLoop(),
                         host.getLoop()),
                     cluster.getGenesis(),
                     regrouped,

@@ -10,7 +10,8 @@ import java.util.concurrent.Executor;
  *
  * @param network carries the gateways' topics
  * @param router that of the replica's own port, and not the router of the replica's event loop
+ * @param executor runs tasks on {@code loop}
  * @param replicaExecutor runs tasks on the replica's event loop
  */
 public record ClientEnvironment(
-    EventLoop loop, Network network, Router router, Executor replicaExecutor) {}
+    EventLoop loop, Network network, Router router, Executor executor, Executor replicaExecutor) {}

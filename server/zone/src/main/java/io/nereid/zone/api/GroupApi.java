@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupApi implements Clients {
   private static final int TICKS_PER_CONFIRMATION = 5;
+
+  /** Of the released blocks that await the client loop. An entry counts 1. */
+  private static final int MAX_UNREAD_WEIGHT = 65_536;
+
+  private static final int BLOCK_WEIGHT = 64;
 
   /** One term of a zone's leader. Owned by the replica's loop. */
   private static final class Term {
@@ -74,6 +80,7 @@ public final class GroupApi implements Clients {
   private final GatewaySessions sessions;
   private final ReadAuthorizer authorizer;
   private final Map<Integer, Term> terms = new TreeMap<>();
+  private final AtomicInteger unreadWeight = new AtomicInteger();
   private Cancellable timer = () -> {};
 
   /** Must precede the client loop's first request. {@code replica} is of the group's first zone. */
@@ -133,7 +140,21 @@ public final class GroupApi implements Clients {
 
   @Override
   public void onReleased(ProvenBlock block) {
-    notifyFeed(block.getHeader().zone(), feed -> feed.getWatchers().onReleased(block));
+    Term term = terms.get(block.getHeader().zone());
+    if (term != null) {
+      int weight = BLOCK_WEIGHT + block.getHeader().entryCount();
+      unreadWeight.addAndGet(weight);
+      relay.runOnClientLoop(
+          () -> {
+            term.feed.getWatchers().onReleased(block);
+            unreadWeight.addAndGet(-weight);
+          });
+    }
+  }
+
+  @Override
+  public boolean isLagging() {
+    return unreadWeight.get() >= MAX_UNREAD_WEIGHT;
   }
 
   @Override

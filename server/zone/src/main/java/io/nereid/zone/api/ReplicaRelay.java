@@ -35,7 +35,7 @@ final class ReplicaRelay implements Relay {
   ReplicaRelay(Environment replica, ClientEnvironment clients) {
     replicaRouter = replica.router();
     toReplica = new Inbox(clients.loop(), replica.loop(), clients.replicaExecutor());
-    toClients = new Inbox(replica.loop(), clients.loop(), clients.loop());
+    toClients = new Inbox(replica.loop(), clients.loop(), clients.executor());
   }
 
   /** Returns whether a full batch of calls awaits the replica's loop. */
@@ -52,7 +52,10 @@ final class ReplicaRelay implements Relay {
     toReplica.post(task);
   }
 
-  /** Must be called on the replica's loop. Every task follows from a call or a block. */
+  /**
+   * Must be called on the replica's loop. Every task follows from a call or a block, which are
+   * bounded.
+   */
   void runOnClientLoop(Runnable task) {
     toClients.post(task);
   }

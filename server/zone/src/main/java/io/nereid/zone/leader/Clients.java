@@ -25,6 +25,9 @@ public interface Clients {
 
   void onReleased(ProvenBlock block);
 
+  /** Returns whether so many released blocks await the client loop that payments must wait. */
+  boolean isLagging();
+
   /** Reports a revocation that a released block holds. */
   void onRevoked(Revocation.Terms terms);
 

@@ -110,6 +110,10 @@ final class Sequencer {
     if (isAwaitingFirstRelease()) {
       return !isFirstBatchProposed;
     }
+    if (context.clients().isLagging()) {
+      // The ledger would seal a zone that does not answer it.
+      return !releases.isFull() && ledger.hasInput();
+    }
     return !releases.isFull()
         && (admission.getQueueLength() > 0
             || (reads.hasReads() && uncommitted.isEmpty())

@@ -150,7 +150,7 @@ final class FaultInjector {
       return;
     }
     if (random.nextBoolean()) {
-      // Its rounds go on, and its clients' calls arrive late.
+      // Its rounds go on, and its clients' calls and replies arrive late.
       Host replica = context.drawElement(context.cluster().listReplicas(zone));
       replica.setExecutorDelay(Duration.ofMillis(random.nextInt(1, MAX_CALL_LAG_MILLIS)));
       context.coverage().increment("zone.call_lags");
