@@ -1,5 +1,67 @@
 # A second loop for a replica's clients
 
-## The question for separate machines
+## Problem
 
-How busy is a leader's loop without its clients' work, and which round interval then gives the lowest latency? Loopback has neither a packet's cost nor a round trip.
+At full size a leader's loop was 71% busy at 3,300 payments a second, and every stage of a round returns through it. The mean verify, commit and release took 5, 12 and 16 ms, against limits of 0, 2.8 and 2.8.
+Its profile was flat: no method had over 4%. So the loop needed fewer kinds of work, not a faster method.
+
+## The questions for separate machines
+
+How busy is a leader's loop without its clients' work, and which round interval then gives the lowest latency? Does polling the client loop in ticks save the machine's CPU time? What do a hot merchant and uneven traffic cost?
+Loopback has neither a packet's cost nor a round trip. The runs are a third of full size: 16 zones on 3 servers and 3 watchtowers of 4 cores, with 10 gateways. Each is one run, by a model.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| All sockets on an I/O thread | Not built. It adds two wake-ups to each commit and each release |
+| Only the gateways' sockets on another thread, passing bytes | Not built. It leaves decoding, tokens, encoding and subscriptions, which cost more than the sockets |
+| **The whole `api` package on a second loop** | Chosen. A payment crosses twice, and its first crossing is hidden in the wait for a round |
+| The links on that loop too | Not built. It would add a wake-up between the zones, and the machine's total is the next limit |
+
+A token's signature is now checked before its scope, since only the replica's loop knows the time and who leads.
+
+## Result
+
+7,500 wallet payments a second, with the interval switched every 3 s. These are the medians of those slots on one of the two servers that lost under 0.1 cores to other tenants; the other's totals were within 2 ms at the p50.
+
+| Interval, ms | Leader's loop, cores | Process, cores | p50 of queue; verify; commit; release, ms | p50 from arrival to receipt, ms |
+| --- | --- | --- | --- | --- |
+| Before, on other hosts, at 3,200 a second and server | 0.57 to 0.65 | 1.36 | 5.6; 1.7; 7.8; 11.8 | About 55 |
+| 10 | 0.31 | 1.19 | 5.1; 0.6; 3.7; 4.7 | 31.8 |
+| 7 | 0.33 | 1.17 | 3.6; 0.6; 3.1; 4.3 | 28.3 |
+| 5 | 0.40 | 1.38 | 2.6; 0.6; 3.0; 4.2 | 24.2 |
+| 3 | 0.50 | 1.51 | 1.7; 0.6; 3.8; 4.6 | 26.3 |
+
+The third server lost 0.8 cores on average, and its slots ranged from 30 to 110 ms with the theft, not with the interval. The whole run had a p50 of 54 and a p99 of 290 ms.
+A round costs the leader's loop about 0.9 ms, so the interval is now 1.5 commit latencies instead of 2, still from 5 to 10 ms.
+
+**The split costs CPU time.** The client loop took 0.26 of a core. At full size, on noisy hosts and with overloaded gateways, a server's process then took 1.6 cores, or 590 µs a payment against 440 before. The leader's loop had 0.43 to 0.5.
+
+## Each further change
+
+| Change | Its own effect |
+| --- | --- |
+| One token verifier for a group | Each zone's own had batches of two or three, and took 0.16 of a core at 2,400 tokens a second. One for the group took 0.11 at 3,100, with 5 ms between batches. That is now 10 ms |
+| The tokens' hashes in an array, instead of the tokens in a set | Not measured alone. Comparing tokens had been 5% of the client loop |
+| A heap target of 3,500 MiB instead of 1,280, on one of three servers | The young collector took 0.033 of a core against 0.066, and the server had 30 safepoints against 125. It took 3.7 GiB against 3.0. The default for 16 zones is now 2,000, between the two |
+| `FreqInlineSize` 150, `MaxInlineLevel` 10 and `InlineSmallCode` 1,500, on one of three servers of one machine | The leading, following and client loops took 227, 51 and 75 ms a second, against 237, 55 and 82. The JVM's defaults gained no more, and compiled for 21 s against 16 and 12 |
+| Generational Shenandoah with huge pages, likewise | 256 and 54 ms against ZGC's 254 and 54, and 19 ms a second of polling. Not adopted |
+| Loading a level of the title tree before hashing it | Not measured alone. Its cache misses had been 18% of the workers' time |
+
+## What went wrong
+
+- **Repeating a worker's late signatures on the loop**, after 2 ms (commit 5f6f13bd). The mean verify stage was 0.6 to 0.9 ms with and without it on the quiet servers, and 2 to 16 ms either way on the other. It doubles the work where cores are scarce, so it was removed.
+- **The inbox first ran 2,048 calls a turn.** On a cold, starved JVM its leader then fell silent for over a second. It now has a time budget, and continues from a timer, since Netty runs up to 64 queued tasks before it looks at the clock.
+- **Shedding before parsing was lost at first.** The flag that the client loop reads does not see the calls that still wait in the inbox. A batch now waits behind them unparsed.
+- **The first bound on unread blocks stopped all rounds**, and its test sealed the zone.
+
+## What stands in the way
+
+| Target | Now | Why |
+| --- | --- | --- |
+| A leader's loop below 25% | 31 to 40% at 2,400 payments a second | A round's fixed cost: the last signatures 15% of the loop, sockets and wake-ups 19%, signing 4%, compression 3% |
+| 280 µs a payment | 440 to 590 | Of 1.6 cores at full size: the leader's loop 0.45, the client loop 0.28, hashing and signatures 0.36, two following loops 0.18, syncs 0.15, the collector 0.08. Each payment is executed and hashed three times, and a block holds 3 to 6 payments |
+| Fewer bytes than 4.3 to 4.5 KB a payment | The same | By calculation about 0.8 KB of each of the three log copies are signatures and hashes, which compress no further. Only logging less, as [cursors](shorter-path.md#cursors-instead-of-countersignatures) do, would help |
+| No safepoint over 2 ms | 4 of 125, 2 of 30, and 23 of 144 on the server that lost cores | Probably the wait for a thread whose virtual CPU is not running |
+| One zone at 100,000 a second | Its loop takes 23 µs a payment, so about 42,000 by extrapolation from 17,000 | Execution is 25% of the loop, admission 21% and outcomes 10%. Moving row hashes, proofs and stateless checks to other threads would gain a fifth. Beyond that, execution must be parallel |

@@ -30,8 +30,27 @@ machine, but on a saturated machine no loop gets half a core.
 In `RaftLogTest`, on virtual time, a leader with 100 ms syncs or paused for 80 ms of every 100 is replaced within 4 s. A leader that is slow for 1.5 s,
 or together with its peers, stays. On real processes, one run of `chaos --scenario slow-server --zones 8` had a p99 of 50 ms from 5 s after its faults.
 
+## Circles and piles
+
+On three servers of 4 cores, one server won all three first elections. Funding the accounts then saturated it, with service times of 450 to 850 ms, and its groups moved on together, twice. After 15 s all three servers were in their backoff, and one led two groups for another 90 s.
+A step to 45,000 payments a second did the same, and almost nothing was final for 15 s. Under `chaos overload`, on one machine, each zone's leadership went round its three replicas.
+
+The wrong guess was that a loop below half a core is not slow from its own load. Its workers and its server's other leaders take cores too.
+
+| Change | Against |
+| --- | --- |
+| A process that uses half of its cores is busy | Saturation by its own workers |
+| An idle thread's lateness must be over twice the peer's plus 0.5 ms, unless the disk is the cause | A loop that is late from its own queue |
+| One handover for a server in 3 s; guests leave first; the successor leads the fewest groups | Groups that move together |
+| The preferred replica takes over after 2 s, if a server leads several groups in its first 30 s | The first pile |
+
+With all but the second, a run on other hosts had each group at its own server 14 s after the start, and no handover afterwards. That included funding, and a step from nothing to 40,000 payments a second with half of them to one merchant.
+At full size, two of nine servers handed over. They had lost 2.1 and 1.0 cores.
+
+**A more sensitive rule was not built.** In 5 minutes on six machines, other tenants took a core or more in three episodes of about 20 s. An idle thread was then only 0.6 to 1.5 ms late, against 0.2, while the leader's stages tripled.
+But a server with two leaders had 0.4 to 0.9 of its 4 cores idle at full size, so a move would gain little until a leader costs less.
+
 ## Limits
 
-A process with one replica is compared with following loops, so on a saturated machine its group can hand over twice in each backoff period.
 A server that is slow a second time within its backoff keeps its leaders while both peers are in theirs.
 A slow watchtower is not covered; two of three suffice.
