@@ -12,6 +12,10 @@ or if B was cut off between its reply to Y and Y's next message. Refusing X as s
 
 **Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), which both peers sync and every message carries. X is refused, and starts its log again with a higher number.
 
+**Limit.** X may hold a record of B that B has since withdrawn at Y. If B then loses its disk and reaches only the resumed X, it joins by that record, and the two lose commits.
+Before records, B needed the third replica, which refuses X. Two replicas are faulty in this schedule, so the fault model now says that a replaced process counts until it has ended or is revoked, as `operator replace` does.
+Dropping records after a pause of their holder would not cover one that is only cut off, and would drop good ones on a busy machine. `PartialFailureTest.resumedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin` is expected to fail.
+
 **Tests.** `OverlappingProcessesTest`, `MembershipTest` and `RandomMembershipTest`.
 
 **Cost.** 16 bytes a message, and a sync on each replica when one of them is restarted.

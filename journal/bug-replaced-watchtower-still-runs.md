@@ -21,6 +21,13 @@ The first fix had rejected that wait, since a replacement is most urgent while a
 
 **Open: a copy with B0's key**, such as a cloned machine, if C hears neither it, A nor the leader. To them this is a restart just after the loss of C, after which a zone must resume
 (`DoubleFaultTest.zoneResumesAfterCleanRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost`). Exclusion does not close it either: A hears nobody, and so excludes nobody.
-A superseded copy also keeps its own lease, and so may not know of a retirement that the other copy has reported.
+
+**Three holes in that fix**, which a model-run tester found within 20 minutes (`OverlappingWatchtowersTest`):
+
+| Hole | Fix |
+| --- | --- |
+| B1 kept a leader's recovery point until its key was established. Meanwhile B0 and C released a later block | The leader names a point only after the key is established |
+| A superseded process kept its lease, and released a block above the cut that its copy had reported | It discards the lease, and asks the ledger or both peers again |
+| B0 resumed and told C's read barrier an old head before it had learned of B1 | A head carries the numbers, and does not count beside one that names a later process |
 
 **Tests.** `ReplacedProcessTest`, `IncarnationsTest` and `IsolatedPeerTest`, whose `copyWithTheSameKeyCountsOnlyOnceBothPeersRefuseTheOldProcess` is expected to fail.

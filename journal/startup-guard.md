@@ -106,6 +106,8 @@ The code differs from it, or adds to it, in these points:
 | A higher number refuses the earlier process at once, and admits the later one after the sync. Messages wait meanwhile | With only the second half, a leader with a slow disk counted an acknowledgement of a wiped follower. That is safe, but a test forbade it |
 | An exclusion starts on a message from the holder, not on a tick | The first version asked that the holder had been heard within 500 ms. In 1 of 300 schedules a replica then excluded one peer just after the other was cut off for good |
 | An excluded peer's messages wait for its readmission | A snapshot chunk that takes 3 s looks like silence. It was dropped on arrival, and every retry too |
+| A peer that cannot sync, or does not hear, counts as silent | It still sent heartbeats, so it was never excluded, but could not answer a restarted replica either (`PartialFailureTest`) |
+| A withdrawal can travel through the member that it readmits | If the route between B and C broke while A was away, three running replicas had no quorum |
 | A record is made once, not refreshed | A leader's newest entry may be in no other log, and a bound that no log reaches stops the group |
 | Continuity needs both the author and the holder, at one time | The plan was that whoever joins through a continuous holder is continuous. Two restored replicas beside a lagging, continuous one then sign a height again, after one of them has left a record and restarted (`DoubleFaultTest.recordOfARestoredReplicaLetsNoLaggingHolderSign`) |
 | Two continuous peers also pass continuity on | A zone without a quorum of watchtowers executes no batch, so restarts in turn lost it for good |

@@ -4,6 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.membership.Membership;
+import io.nereid.runtime.membership.ProcessNumbers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,17 @@ sealed interface Message {
   /** Sent to both peers five times a second. */
   @Variant(3)
   record Heartbeat(Membership.Heartbeat state, Continuity.Report continuity) implements Message {}
+
+  /**
+   * A heartbeat's state with its author's {@code numbers}, which reaches the third replica through
+   * the receiver. It lets a readmission end while the route to the record's holder is broken.
+   */
+  @Variant(15)
+  record RelayRequest(ProcessNumbers numbers, Membership.Heartbeat state, boolean needsReply)
+      implements Message {}
+
+  @Variant(17)
+  record Relayed(RelayRequest request) implements Message {}
 
   /** Asks for a vote in {@code term}, for a log that ends at {@code last}. */
   @Variant(4)

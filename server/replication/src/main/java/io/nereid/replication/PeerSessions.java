@@ -104,7 +104,8 @@ final class PeerSessions {
 
   /** Returns the peer with which this replica forms no quorum, if any. */
   @Nullable NodeId findExcludedPeer() {
-    return peers.stream().filter(this::isExcluded).findAny().orElse(null);
+    int member = membership.getExcludedMember();
+    return member == Membership.NOBODY ? null : members.get(member);
   }
 
   Continuity getContinuity() {
@@ -118,6 +119,9 @@ final class PeerSessions {
       int member = members.indexOf(peer);
       if (isPeriodOver || membership.awaitsConfirmation(member)) {
         sendHeartbeat(peer);
+      }
+      if (membership.needsRelay(member)) {
+        sendThroughThird(peer, true);
       }
       if (isPeriodOver && !(guard.isCaughtUp() && membership.hasReplied(member))) {
         sendPacket(peer, new Message.Probe());
@@ -191,12 +195,19 @@ final class PeerSessions {
       return;
     }
     int member = members.indexOf(peer);
+    if (message instanceof Message.Heartbeat heartbeat) {
+      receiveHeartbeat(peer, heartbeat.state());
+      continuity.receiveReport(member, heartbeat.continuity());
+    }
     if (membership.markResponsive(member)) {
       peers.forEach(this::sendHeartbeat);
     }
+    logExclusion();
     switch (message) {
+      case Message.Heartbeat _ -> {}
       case Message.ProbeReply reply -> receiveReply(peer, reply);
-      case Message.Heartbeat heartbeat -> receiveHeartbeat(peer, heartbeat);
+      case Message.RelayRequest request -> sendPacket(getThird(peer), new Message.Relayed(request));
+      case Message.Relayed(Message.RelayRequest request) -> receiveRelayed(getThird(peer), request);
       case Message _ when isExcluded(peer) -> {
         if (heldMessages.size() < MAX_HELD_MESSAGES) {
           heldMessages.add(() -> receive(peer, packet));
@@ -222,14 +233,21 @@ final class PeerSessions {
     }
   }
 
-  private void receiveHeartbeat(NodeId peer, Message.Heartbeat heartbeat) {
+  private void receiveRelayed(NodeId author, Message.RelayRequest request) {
+    if (registry.isCurrent(members.indexOf(author), request.numbers())) {
+      receiveHeartbeat(author, request.state());
+      if (request.needsReply()) {
+        sendThroughThird(author, false);
+      }
+    }
+  }
+
+  private void receiveHeartbeat(NodeId peer, Membership.Heartbeat heartbeat) {
     int member = members.indexOf(peer);
     continuity.forgetDeletedRecord(member);
-    if (membership.receiveHeartbeat(member, heartbeat.state())) {
+    if (membership.receiveHeartbeat(member, heartbeat)) {
       sendHeartbeat(peer);
     }
-    continuity.receiveReport(member, heartbeat.continuity());
-    logExclusion();
     if (!heldMessages.isEmpty() && findExcludedPeer() == null) {
       heldMessages.forEach(env.loop()::execute);
       heldMessages.clear();
@@ -255,9 +273,21 @@ final class PeerSessions {
 
   private void sendHeartbeat(NodeId peer) {
     int member = members.indexOf(peer);
+    sendPacket(peer, new Message.Heartbeat(createState(peer), continuity.createReport(member)));
+  }
+
+  private void sendThroughThird(NodeId peer, boolean needsReply) {
     sendPacket(
-        peer,
-        new Message.Heartbeat(membership.createHeartbeat(member), continuity.createReport(member)));
+        getThird(peer),
+        new Message.RelayRequest(registry.getNumbers(), createState(peer), needsReply));
+  }
+
+  private Membership.Heartbeat createState(NodeId peer) {
+    return membership.createHeartbeat(members.indexOf(peer), !store.isSyncStalled());
+  }
+
+  private NodeId getThird(NodeId peer) {
+    return members.get(membership.getThirdMember(members.indexOf(peer)));
   }
 
   private void sendPacket(NodeId peer, Message message) {
@@ -277,10 +307,11 @@ final class PeerSessions {
 
   private void logExclusion() {
     NodeId excluded = findExcludedPeer();
-    if (excluded != null && loggedExclusion == null) {
-      LOG.info("{} excludes {}", env.network().getLocalNode(), excluded);
-    } else if (excluded == null && loggedExclusion != null) {
+    if (loggedExclusion != null && !loggedExclusion.equals(excluded)) {
       LOG.info("{} readmits {}", env.network().getLocalNode(), loggedExclusion);
+    }
+    if (excluded != null && !excluded.equals(loggedExclusion)) {
+      LOG.info("{} excludes {}", env.network().getLocalNode(), excluded);
     }
     loggedExclusion = excluded;
   }

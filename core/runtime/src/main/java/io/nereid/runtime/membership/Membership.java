@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Membership {
   public static final int MEMBER_COUNT = 3;
 
-  private static final int NOBODY = -1;
+  public static final int NOBODY = -1;
 
   /**
    * The sender's state toward the receiver. It may be lost, repeated or reordered.
@@ -44,8 +44,11 @@ public final class Membership {
    * @param sequence rises with each record and withdrawal of the sender's process; 0 before any
    * @param record what the receiver must hold for the sender as of {@code sequence}, or null
    * @param appliedSequence the receiver's last sequence that the sender has applied
+   * @param isAvailable false if the sender cannot sync or does not hear the receiver, and so must
+   *     count as silent: it could not answer the receiver's next process
    */
-  public record Heartbeat(long sequence, @Nullable Bytes record, long appliedSequence) {}
+  public record Heartbeat(
+      long sequence, @Nullable Bytes record, long appliedSequence, boolean isAvailable) {}
 
   private static final class Peer {
     /** It outlives the peer's process, unlike the other fields. */
@@ -54,6 +57,11 @@ public final class Membership {
     long appliedSequence;
     long confirmedSequence;
     boolean hasReplied;
+    boolean isAvailable = true;
+
+    /** Since its last message, and since its last one while it was available. */
+    int unheardTicks;
+
     int silentTicks;
   }
 
@@ -88,6 +96,11 @@ public final class Membership {
     return member == excludedMember;
   }
 
+  /** Returns the excluded member, or {@link #NOBODY}. */
+  public int getExcludedMember() {
+    return excludedMember;
+  }
+
   /** Returns whether the newest known process of {@code member} has replied. */
   public boolean hasReplied(int member) {
     return peers[member].hasReplied;
@@ -103,14 +116,23 @@ public final class Membership {
     return isHolder(member) && peers[member].confirmedSequence < sequence;
   }
 
-  public Heartbeat createHeartbeat(int receiver) {
+  /** Returns whether a withdrawal must reach the holder through the member that it readmits. */
+  public boolean needsRelay(int holder) {
+    return awaitsConfirmation(holder) && record == null && !isHeard(holder);
+  }
+
+  public Heartbeat createHeartbeat(int receiver, boolean canSync) {
     return new Heartbeat(
-        sequence, isHolder(receiver) ? record : null, peers[receiver].appliedSequence);
+        sequence,
+        isHolder(receiver) ? record : null,
+        peers[receiver].appliedSequence,
+        canSync && isHeard(receiver));
   }
 
   /** Returns whether it changed what {@link #createHeartbeat} confirms to {@code sender}. */
   public boolean receiveHeartbeat(int sender, Heartbeat heartbeat) {
     Peer peer = peers[sender];
+    peer.isAvailable = heartbeat.isAvailable();
     peer.confirmedSequence = Math.max(peer.confirmedSequence, heartbeat.appliedSequence());
     if (isHolder(sender) && record == null && peer.confirmedSequence == sequence) {
       excludedMember = NOBODY;
@@ -145,13 +167,18 @@ public final class Membership {
    */
   public boolean markResponsive(int sender) {
     long priorSequence = sequence;
-    peers[sender].silentTicks = 0;
-    if (isExcluded(sender) && record != null) {
-      setRecord(null);
-    } else if (peers[getThirdMember(sender)].silentTicks == timeoutTicks) {
-      leaveRecord(sender);
+    boolean wasHeard = isHeard(sender);
+    Peer peer = peers[sender];
+    peer.unheardTicks = 0;
+    if (peer.isAvailable) {
+      peer.silentTicks = 0;
+      if (isExcluded(sender) && record != null) {
+        setRecord(null);
+      } else if (peers[getThirdMember(sender)].silentTicks == timeoutTicks) {
+        leaveRecord(sender);
+      }
     }
-    return sequence != priorSequence;
+    return sequence != priorSequence || !wasHeard;
   }
 
   /**
@@ -162,6 +189,7 @@ public final class Membership {
     peer.appliedSequence = 0;
     peer.confirmedSequence = 0;
     peer.hasReplied = false;
+    peer.isAvailable = true;
     if (isHolder(member) && record != null) {
       setRecord(recordFactory.get());
     }
@@ -177,6 +205,7 @@ public final class Membership {
   public void tick() {
     for (Peer peer : peers) {
       peer.silentTicks = Math.min(peer.silentTicks + 1, timeoutTicks);
+      peer.unheardTicks = Math.min(peer.unheardTicks + 1, timeoutTicks);
     }
   }
 
@@ -192,6 +221,10 @@ public final class Membership {
   private void setRecord(@Nullable Bytes newRecord) {
     record = newRecord;
     sequence++;
+  }
+
+  private boolean isHeard(int member) {
+    return peers[member].unheardTicks < timeoutTicks / 2;
   }
 
   private boolean isHolder(int member) {

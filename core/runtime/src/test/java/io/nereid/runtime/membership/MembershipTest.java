@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules that lose a commit without one of the rules, and those that must not wait. */
 class MembershipTest {
-  private static final Membership.Heartbeat NO_HEARTBEAT = new Membership.Heartbeat(0, null, 0);
+  private static final Membership.Heartbeat NO_HEARTBEAT =
+      new Membership.Heartbeat(0, null, 0, true);
 
   private final TestTriple triple = new TestTriple(1);
   private final List<Process> initial = triple.startAll();

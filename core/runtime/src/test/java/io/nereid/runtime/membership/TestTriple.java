@@ -82,7 +82,7 @@ final class TestTriple {
           member,
           receiver,
           registry.getNumbers(),
-          membership.createHeartbeat(receiver),
+          membership.createHeartbeat(receiver, true),
           disk.position,
           membership.getHeldRecord(receiver));
     }

@@ -280,7 +280,8 @@ public final class BlockReleaser {
     }
     if (sameGeneration
         && acknowledgement.needsRecoveryPoint()
-        && tickCount >= target.nextRecoveryTick) {
+        && tickCount >= target.nextRecoveryTick
+        && (acknowledgement.isKeyEstablished() || isKnownToPeers(target))) {
       target.nextRecoveryTick = tickCount + RECOVERY_RETRY_TICKS;
       long incarnation = target.getIncarnation();
       leadershipBarrier.accept(() -> sendRecoveryPoint(target, incarnation));
@@ -292,12 +293,13 @@ public final class BlockReleaser {
       network.send(
           target.node,
           ReleaseTopics.NOTICES,
-          new RecoveryPoint(
-              generation,
-              incarnation,
-              appendedHeight,
-              targets.stream().allMatch(it -> it.incarnations.get(target.index) == incarnation)));
+          new RecoveryPoint(generation, incarnation, appendedHeight));
     }
+  }
+
+  private boolean isKnownToPeers(Target target) {
+    return targets.stream()
+        .allMatch(peer -> peer.incarnations.get(target.index) == target.getIncarnation());
   }
 
   /** Lets a watchtower refuse a replaced process although it cannot reach the successor. */

@@ -36,7 +36,7 @@ public final class QueryTopics {
       Codec.of(SnapshotId.class).toListCodec();
   public static final Codec<Integer> CHUNK_INDEX = Codec.of(Integer.class);
   public static final Codec<Boolean> IS_REVOKED = Codec.of(Boolean.class);
-  public static final Codec<BlockId> BLOCK_ID = Codec.of(BlockId.class);
+  public static final Codec<WitnessHead> WITNESS_HEAD = Codec.of(WitnessHead.class);
 
   public static final Codec<LinkCredits> LINK_CREDITS = Codec.of(LinkCredits.class);
   public static final Codec<RevocationPage> REVOCATION_PAGE = Codec.of(RevocationPage.class);
@@ -113,10 +113,10 @@ public final class QueryTopics {
   public record PutChunk(SnapshotId snapshot, int index, Bytes chunk) implements Query {}
 
   /**
-   * {@link #BLOCK_ID}: the last stored block, released or not. A watchtower gives no answer until
-   * it has recovered, since it may lack blocks that it acknowledged, nor until it has seen {@code
-   * generation}, since it may hold blocks that the cut made void. Before a seal, it answers a peer
-   * only once a leader has confirmed its recovery.
+   * {@link #WITNESS_HEAD}: the last stored block, released or not. A watchtower gives no answer
+   * until it has recovered, since it may lack blocks that it acknowledged, nor until it has seen
+   * {@code generation}, since it may hold blocks that the cut made void. Before a seal, it answers
+   * a peer only once a leader has confirmed its recovery.
    */
   @Variant(9)
   public record RecoveredHead(int generation) implements Query {}

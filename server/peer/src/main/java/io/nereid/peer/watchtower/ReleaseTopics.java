@@ -35,13 +35,11 @@ public final class ReleaseTopics {
       implements Notice {}
 
   /**
-   * No block above {@code height} was signed before the process {@code incarnation} started.
-   *
-   * @param isKnownToPeers whether both other watchtowers have named that process
+   * No block above {@code height} was signed before the process {@code incarnation} started, or
+   * before both its peers refused the processes with earlier keys.
    */
   @Variant(3)
-  public record RecoveryPoint(int generation, long incarnation, long height, boolean isKnownToPeers)
-      implements Notice {}
+  public record RecoveryPoint(int generation, long incarnation, long height) implements Notice {}
 
   /** Tells a watchtower of a process that it has not named, since it may not reach that one. */
   @Variant(4)
@@ -61,6 +59,7 @@ public final class ReleaseTopics {
    *
    * @param generation the zone's key generation in the newest ledger head that the sender knows
    * @param needsRecoveryPoint whether the sender's process still waits for a {@link RecoveryPoint}
+   * @param isKeyEstablished whether both peers are known to refuse the sender's earlier keys
    * @param synced the end of a chain that the sender has synced
    * @param storedHeight the height of its whole synced chain, which another leader may have
    *     extended
@@ -75,6 +74,7 @@ public final class ReleaseTopics {
       int generation,
       Standing standing,
       boolean needsRecoveryPoint,
+      boolean isKeyEstablished,
       BlockId synced,
       long storedHeight,
       long missingHeight,

@@ -234,13 +234,13 @@ public final class WatchtowerClient {
 
   /** Reads the {@link QueryTopics.RecoveredHead} of {@code zone} at one watchtower. */
   public void queryRecoveredHead(
-      NodeId watchtower, int zone, Consumer<@Nullable BlockId> callback) {
+      NodeId watchtower, int zone, Consumer<@Nullable WitnessHead> callback) {
     dispatcher.send(
         List.of(watchtower),
         zone,
         new QueryTopics.RecoveredHead(0),
         ReadPriority.SETTLEMENT,
-        QueryTopics.BLOCK_ID::decode,
+        QueryTopics.WITNESS_HEAD::decode,
         QUERY_TIMEOUT,
         callback);
   }
@@ -303,15 +303,18 @@ public final class WatchtowerClient {
    */
   public void queryRecoveredHeads(
       int zone, int generation, Consumer<@Nullable List<BlockId>> callback) {
-    Consumer<List<BlockId>> onHeads =
-        heads -> callback.accept(heads.size() < Topology.WATCHTOWER_QUORUM ? null : heads);
+    Consumer<List<WitnessHead>> onHeads =
+        answers -> {
+          List<BlockId> heads = WitnessHead.listCurrentBlocks(answers);
+          callback.accept(heads.size() < Topology.WATCHTOWER_QUORUM ? null : heads);
+        };
     new QuorumQuery<>(environment.loop(), LAST_HEIGHT_TIMEOUT, onHeads)
         .send(
             dispatcher,
             topology.getWatchtowers(zone),
             zone,
             new QueryTopics.RecoveredHead(generation),
-            QueryTopics.BLOCK_ID);
+            QueryTopics.WITNESS_HEAD);
   }
 
   /**

@@ -35,6 +35,9 @@ final class AcceptorZones {
   private final Map<NodeId, ReportSelector> reportSelectors = new HashMap<>();
   private final LeaseLoans loans;
 
+  /** While it is positive, history's leases date from before this process was superseded. */
+  private int pendingDiscardCount;
+
   AcceptorZones(AcceptorContext context) {
     this.context = context;
     this.network = context.network();
@@ -73,7 +76,7 @@ final class AcceptorZones {
         (sender, response) ->
             findSharedZone(sender, response.request().zone())
                 .ifPresent(zone -> zone.repair.receiveResponse(response)));
-    context.incarnations().start(this::onNumberChanged);
+    context.incarnations().start(loans::forgetPeer, this::restartZones);
     context.loop().scheduleRepeating(TICK_PERIOD, this::tick);
     tick();
   }
@@ -101,8 +104,10 @@ final class AcceptorZones {
   }
 
   void applyLedgerHead(LedgerHead head, KeyRegistry registry, Lease lease) {
-    loans.setOwnLease(head, lease);
-    zones.keySet().forEach(zone -> applyHead(zone, head, registry, lease));
+    if (pendingDiscardCount == 0) {
+      loans.setOwnLease(head, lease);
+      zones.keySet().forEach(zone -> applyHead(zone, head, registry, lease));
+    }
   }
 
   private void applyHead(int zone, LedgerHead head, KeyRegistry registry, Lease lease) {
@@ -128,16 +133,21 @@ final class AcceptorZones {
     }
   }
 
-  private void onNumberChanged(NodeId watchtower) {
-    if (watchtower.equals(network.getLocalNode())) {
-      loans.discardOffers();
-      for (AssignedZone zone : zones.values()) {
-        zone.store.getTracker().restartRecovery();
-        zone.store.getTracker().setLease(loans.getOwnLease());
-      }
-    } else {
-      loans.forgetPeer(watchtower);
+  /** The process that has superseded this one may have stored blocks, or closed a fence. */
+  private void restartZones() {
+    loans.discardLeases();
+    for (AssignedZone zone : zones.values()) {
+      zone.store.getTracker().restartRecovery();
+      zone.store.getTracker().setLease(Lease.NONE);
     }
+    pendingDiscardCount++;
+    context
+        .feed()
+        .post(
+            history -> {
+              history.discardLease();
+              context.loop().execute(() -> pendingDiscardCount--);
+            });
   }
 
   private Optional<AssignedZone> findOwnZone(NodeId sender) {

@@ -1,6 +1,6 @@
 package io.nereid.watchtower.acceptor;
 
-import io.nereid.peer.watchtower.BlockId;
+import io.nereid.peer.watchtower.WitnessHead;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -10,7 +10,6 @@ import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.Network;
-import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.block.BlockVerifier;
 import io.nereid.watchtower.block.LogNote;
 import java.util.Collection;
@@ -148,30 +147,28 @@ public final class BlockAcceptor {
    * Passes on the last block, if the chain holds every block that this watchtower has acknowledged
    * and is valid under the cut of {@code generation}; otherwise null.
    */
-  public void findWitnessHead(int zone, int generation, Consumer<@Nullable BlockId> callback) {
+  public void findWitnessHead(int zone, int generation, Consumer<@Nullable WitnessHead> callback) {
     queryZone(
         zone,
-        store -> store.getTracker().isWitness(generation) ? store.getChain().getLastId() : null,
+        store ->
+            store.getTracker().isWitness(generation)
+                ? store.getTracker().createWitnessHead()
+                : null,
         callback);
   }
 
   /** Passes on the last block, if it may show a peer that its reads are current; otherwise null. */
-  public void findReadWitnessHead(int zone, Consumer<@Nullable BlockId> callback) {
+  public void findReadWitnessHead(int zone, Consumer<@Nullable WitnessHead> callback) {
     queryZone(
         zone,
-        store -> store.getTracker().isReadWitness() ? store.getChain().getLastId() : null,
+        store -> store.getTracker().isReadWitness() ? store.getTracker().createWitnessHead() : null,
         callback);
   }
 
   /** Takes a read witness's answer to a query that was sent in the state {@code recovery}. */
-  public void receiveWitnessHeight(
-      int zone, NodeId peer, long height, ZoneState.Recovery recovery) {
+  public void receiveWitnessHead(int zone, WitnessHead head, ZoneState.Recovery recovery) {
     loop.execute(
-        () ->
-            zones
-                .getStore(zone)
-                .getTracker()
-                .receiveWitnessHeight(peer, height, recovery.incarnations()));
+        () -> zones.getStore(zone).getTracker().receiveWitnessHead(head, recovery.incarnations()));
   }
 
   private <T> void queryZone(

@@ -31,5 +31,8 @@ public interface History {
   /** Passes one batch of other nodes' released blocks, possibly empty, to {@code callback}. */
   void fetchBlocks(int zone, long fromHeight, long toHeight, Consumer<List<DecodedBlock>> callback);
 
+  /** Passes on no more ledger heads until the ledger has answered a new request. */
+  void discardLease();
+
   LedgerClient getLedger();
 }

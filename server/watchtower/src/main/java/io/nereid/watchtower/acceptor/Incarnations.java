@@ -43,6 +43,7 @@ final class Incarnations implements ProcessRegistry.Owner {
 
   private ProcessNumbers storedNumbers;
   private Consumer<NodeId> restartListener = _ -> {};
+  private Runnable supersessionListener = () -> {};
 
   /** Blocks to read {@code atomicFile}. */
   Incarnations(
@@ -70,9 +71,10 @@ final class Incarnations implements ProcessRegistry.Owner {
         new ProcessRegistry(localMember, keyGeneration, storedNumbers, loop.getRandom(), this);
   }
 
-  /** {@code listener} gets each watchtower whose number changes, also this one. */
-  void start(Consumer<NodeId> listener) {
-    restartListener = listener;
+  /** {@code onSuperseded} runs before this process takes a further number. */
+  void start(Consumer<NodeId> onPeerRestarted, Runnable onSuperseded) {
+    restartListener = onPeerRestarted;
+    supersessionListener = onSuperseded;
     takeNumber();
   }
 
@@ -137,7 +139,7 @@ final class Incarnations implements ProcessRegistry.Owner {
 
   @Override
   public void onNumbersChanged(ProcessNumbers prior) {
-    for (int member = 0; member < getNumbers().byMember().size(); member++) {
+    for (int member : thirdMembers.keySet()) {
       if (getNumbers().get(member) != prior.get(member)) {
         restartListener.accept(NodeId.ofWatchtower(member));
       }
@@ -146,6 +148,7 @@ final class Incarnations implements ProcessRegistry.Owner {
 
   @Override
   public void onSuperseded() {
+    supersessionListener.run();
     takeNumber();
   }
 

@@ -67,9 +67,6 @@ final class LeaderEndpoint {
       }
       case RecoveryPoint point -> {
         if (point.incarnation() == tracker.getSlotIncarnation(context.network().getLocalNode())) {
-          if (point.isKnownToPeers()) {
-            tracker.markKeyEstablished();
-          }
           tracker.receiveRecoveryPoint(point.generation(), point.height());
         }
       }
@@ -124,6 +121,7 @@ final class LeaderEndpoint {
                 tracker.getGeneration(),
                 tracker.getStanding(),
                 tracker.needsRecoveryPoint(),
+                tracker.isKeyEstablished(),
                 synced,
                 chain.getSyncedHeight(),
                 missingHeight <= sentHeights[replica.index()] ? missingHeight : 0,

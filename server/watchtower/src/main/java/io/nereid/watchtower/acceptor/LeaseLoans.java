@@ -60,8 +60,9 @@ final class LeaseLoans {
     offers.clear();
   }
 
-  /** Forgets what the peers have offered to an earlier number of this process. */
-  void discardOffers() {
+  /** Forgets every lease, and what the peers have offered to an earlier number of this process. */
+  void discardLeases() {
+    ownLease = Lease.NONE;
     offers.clear();
     borrowedLeases.clear();
     startNanos = loop.nanoTime();

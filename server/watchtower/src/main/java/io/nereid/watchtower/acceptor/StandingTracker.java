@@ -1,6 +1,8 @@
 package io.nereid.watchtower.acceptor;
 
 import io.nereid.peer.watchtower.ReleaseTopics.Standing;
+import io.nereid.peer.watchtower.WitnessHead;
+import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import java.time.Duration;
@@ -38,6 +40,7 @@ final class StandingTracker {
   private long ledgerHeight;
   private Lease lease = Lease.NONE;
   private boolean contradictsLedger;
+  private boolean isKeyEstablished;
 
   StandingTracker(AcceptorContext context, ZoneChain chain) {
     this.context = context;
@@ -66,8 +69,15 @@ final class StandingTracker {
     }
   }
 
+  /**
+   * Returns whether a peer has said that both refuse the earlier keys; see {@link Incarnations}.
+   */
+  boolean isKeyEstablished() {
+    return isKeyEstablished;
+  }
+
   void markKeyEstablished() {
-    recovery.markKeyEstablished();
+    isKeyEstablished = true;
   }
 
   void setLease(Lease newLease) {
@@ -223,11 +233,25 @@ final class StandingTracker {
                 || recovery.isConfirmedByPeers(height)));
   }
 
+  WitnessHead createWitnessHead() {
+    return new WitnessHead(context.network().getLocalNode(), chain.getLastId(), getOwnNumbers());
+  }
+
   /** Takes the answer of a read witness to a query that was sent while {@link #isWitness} held. */
-  void receiveWitnessHeight(NodeId peer, long height, List<Long> queryIncarnations) {
-    if (queryIncarnations.equals(listSlotIncarnations())) {
-      recovery.addWitnessHeight(peer, height);
+  void receiveWitnessHead(WitnessHead head, List<Long> queryIncarnations) {
+    if (queryIncarnations.equals(listSlotIncarnations())
+        && !head.isReplacedIn(context.incarnations().getNumbers())) {
+      recovery.addWitnessHeight(head.watchtower(), head.block().height());
     }
+  }
+
+  /** A process without a number must not pass for the one that has superseded it. */
+  private ProcessNumbers getOwnNumbers() {
+    NodeId localNode = context.network().getLocalNode();
+    return context
+        .incarnations()
+        .getNumbers()
+        .with(localNode.index(), getSlotIncarnation(localNode));
   }
 
   /** Attested books end the chain, so a restart then needs no peer, which may be lost for good. */

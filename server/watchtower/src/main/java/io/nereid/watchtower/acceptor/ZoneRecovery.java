@@ -19,7 +19,6 @@ final class ZoneRecovery {
   private long booksHeight = UNKNOWN;
   private long releasedHeight = UNKNOWN;
   private boolean complete;
-  private boolean isKeyEstablished;
   private boolean confirmedByLeader;
   private boolean confirmedByPeers;
 
@@ -30,12 +29,6 @@ final class ZoneRecovery {
   /** Notes the height that {@code peer} had synced after it recognized this process. */
   void addPeerHeight(NodeId peer, long height) {
     peerHeights.merge(peer, height, Math::min);
-    isKeyEstablished |= peerHeights.size() == peers.size();
-  }
-
-  /** Lets a leader's height count. See {@link Incarnations}. */
-  void markKeyEstablished() {
-    isKeyEstablished = true;
   }
 
   /** Notes the height that {@code peer} held as a read witness, after this recovery had ended. */
@@ -94,7 +87,7 @@ final class ZoneRecovery {
 
   /** Unlike the peers' heights, a leader's also exposes a restore of all three disks. */
   boolean isConfirmedByLeader(long syncedHeight) {
-    confirmedByLeader = confirmedByLeader || (isKeyEstablished && syncedHeight >= leaderHeight);
+    confirmedByLeader = confirmedByLeader || syncedHeight >= leaderHeight;
     return confirmedByLeader;
   }
 

@@ -47,6 +47,15 @@ final class LedgerLease {
         });
   }
 
+  void discard() {
+    if (request != null) {
+      request.cancel();
+      request = null;
+    }
+    lease = Lease.NONE;
+    tick();
+  }
+
   void tick() {
     long nowNanos = loop.nanoTime();
     // The lease runs from the request, so a request that has waited long is worth little.

@@ -137,6 +137,11 @@ public final class WatchtowerStore implements History {
   }
 
   @Override
+  public void discardLease() {
+    lease.discard();
+  }
+
+  @Override
   public LedgerClient getLedger() {
     return context.ledger();
   }

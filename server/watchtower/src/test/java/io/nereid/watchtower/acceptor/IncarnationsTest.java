@@ -105,7 +105,7 @@ class IncarnationsTest {
   private Incarnations startProcess(NodeId node, int keyGeneration, String fileName) {
     AtomicFile file = new AtomicFile(host.getDisk(), fileName);
     Incarnations process = new Incarnations(host.getLoop(), file, topology, node, keyGeneration);
-    process.start(_ -> {});
+    process.start(_ -> {}, () -> {});
     simulation.runFor(Duration.ofMillis(50));
     return process;
   }

@@ -103,6 +103,9 @@ final class OfflineStore implements History {
   }
 
   @Override
+  public void discardLease() {}
+
+  @Override
   public LedgerClient getLedger() {
     throw new UnsupportedOperationException();
   }

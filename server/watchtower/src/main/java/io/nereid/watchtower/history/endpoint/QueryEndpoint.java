@@ -1,7 +1,6 @@
 package io.nereid.watchtower.history.endpoint;
 
 import io.nereid.peer.api.PageQuery;
-import io.nereid.peer.watchtower.BlockId;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.Blocks;
 import io.nereid.peer.watchtower.QueryTopics.Countersignatures;
@@ -15,6 +14,7 @@ import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.QueryTopics.Query;
 import io.nereid.peer.watchtower.QueryTopics.States;
 import io.nereid.peer.watchtower.ReadPriority;
+import io.nereid.peer.watchtower.WitnessHead;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
@@ -171,9 +171,10 @@ public final class QueryEndpoint {
   /** Asks the acceptor, since history may lack blocks that it has acknowledged. */
   private void findRecoveredHead(
       NodeId sender, int generation, Consumer<@Nullable Bytes> responder) {
-    Consumer<@Nullable BlockId> callback =
+    Consumer<@Nullable WitnessHead> callback =
         head ->
-            responder.accept(head == null ? null : new Bytes(QueryTopics.BLOCK_ID.encode(head)));
+            responder.accept(
+                head == null ? null : new Bytes(QueryTopics.WITNESS_HEAD.encode(head)));
     if (sender.isReplicaOf(zone)) {
       context.store().getAcceptor().findWitnessHead(zone, generation, callback);
     } else {

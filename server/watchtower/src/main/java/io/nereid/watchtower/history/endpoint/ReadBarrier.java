@@ -1,6 +1,7 @@
 package io.nereid.watchtower.history.endpoint;
 
 import io.nereid.peer.watchtower.WatchtowerClient;
+import io.nereid.peer.watchtower.WitnessHead;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
@@ -69,7 +70,7 @@ public final class ReadBarrier {
           archive.getZone(),
           head -> {
             if (head != null) {
-              acceptor.receiveWitnessHeight(archive.getZone(), peer, head.height(), recovery);
+              acceptor.receiveWitnessHead(archive.getZone(), head, recovery);
             }
             scheduleConfirmation(peer);
           });
@@ -125,7 +126,7 @@ public final class ReadBarrier {
           archive.getZone(),
           head -> {
             if (head != null) {
-              round.heights.add(head.height());
+              round.heads.add(head);
               advanceRounds();
             }
           });
@@ -141,7 +142,7 @@ public final class ReadBarrier {
 
   private static final class Round {
     final List<Consumer<Boolean>> callbacks;
-    final List<Long> heights = new ArrayList<>();
+    final List<WitnessHead> heads = new ArrayList<>();
     Cancellable timer = () -> {};
     Cancellable ledgerRequest = () -> {};
     @Nullable Long lastBooksHeight;
@@ -152,7 +153,8 @@ public final class ReadBarrier {
 
     /** Returns whether the answers so far exclude a released block above {@code height}. */
     boolean isCoveredBy(long height) {
-      long coveredCount = heights.stream().filter(it -> it <= height).count();
+      long coveredCount =
+          WitnessHead.listCurrentBlocks(heads).stream().filter(it -> it.height() <= height).count();
       boolean coversLedger = lastBooksHeight != null && lastBooksHeight <= height;
       return coveredCount + (coversLedger ? 1 : 0) > Topology.WATCHTOWER_QUORUM;
     }
