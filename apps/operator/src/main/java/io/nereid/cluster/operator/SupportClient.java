@@ -417,19 +417,26 @@ public record SupportClient(NetworkClient network, SigningKey key, Duration time
       if (exitAnswer.isEmpty()) {
         warnings.add("the ledger did not say whether " + channel + " has an exit");
       }
-      if (isSealed.orElse(false)) {
+      ExitView exit = exitAnswer.flatMap(it -> it).orElse(null);
+      if (exit == null && isSealed.orElse(false)) {
         warnings.add(
             "the zone of "
                 + channel
-                + " is sealed, so the ledger may hold payments for it that only its exit shows");
+                + " is sealed, so the ledger may hold payments for it that only an exit shows");
       }
-      ExitView exit = exitAnswer.flatMap(it -> it).orElse(null);
       if (exit != null || totals.filter(it -> !it.equals(Totals.ZERO)).isPresent()) {
         Int128 paid = exit == null ? Int128.ZERO : exit.paidTotal();
+        // Unlike the chains, an exit has the ledger's deliveries.
+        Int128 exitBalance = exit == null ? Int128.ZERO : exit.balance();
         Int128 balance =
             totals
-                .filter(_ -> exitAnswer.isPresent() && !isSealed.orElse(true))
-                .map(it -> it.computeBalance().subtract(paid).max(Int128.ZERO))
+                .filter(_ -> exit != null || (exitAnswer.isPresent() && !isSealed.orElse(true)))
+                .map(
+                    it ->
+                        isSealed.orElse(false)
+                            ? it.computeBalance().max(exitBalance)
+                            : it.computeBalance())
+                .map(it -> it.subtract(paid).max(Int128.ZERO))
                 .orElse(null);
         channels.add(new SupportReport.Channel(channel, balance, totals.orElse(null), exit));
       }

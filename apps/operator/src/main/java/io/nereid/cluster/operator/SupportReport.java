@@ -76,8 +76,8 @@ public record SupportReport(
   /**
    * A channel that has been credited or has an exit.
    *
-   * @param balance after exit payouts; absent in a sealed zone, or if the watchtowers or the ledger
-   *     did not answer
+   * @param balance after exit payouts; absent in a sealed zone until the exit, or if the
+   *     watchtowers or the ledger did not answer
    */
   public record Channel(
       Address address,

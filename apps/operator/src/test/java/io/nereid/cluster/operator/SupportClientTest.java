@@ -142,16 +142,24 @@ class SupportClientTest {
 
   @Test
   void claimsNoBalanceForAPayeeWhomTheLedgerOwesADelivery() {
+    AsyncWallet neighbor = createWallet("neighbor", 1);
+    cluster.deposit(neighbor.getAddress(), 500);
+    cluster.await(neighbor.pay(new Payment(alice.getAddress(), 1, "evidence"), TIMEOUT));
     NodeId.listReplicas(1).forEach(replica -> simulation.getHost(replica).crash());
     pay(777, "in flight");
-    cluster.await(shop.exit(Duration.ofSeconds(20)));
+    cluster.await(neighbor.exit(Duration.ofSeconds(20)));
     simulation.runFor(Duration.ofMinutes(3));
 
-    SupportReport report = search(shop.getAddress(), null);
+    SupportReport beforeExit = search(shop.getAddress(), null);
+    cluster.await(shop.exit(Duration.ofMinutes(1)));
+    simulation.runFor(Duration.ofMinutes(3));
+    SupportReport afterExit = search(shop.getAddress(), null);
 
-    assertThat(report.channels().getFirst().balance()).isNull();
-    assertThat(report.channels().getFirst().exit().paidTotal()).isEqualTo(Int128.of(700 + 777));
-    assertThat(report.warnings()).anyMatch(warning -> warning.contains("is sealed"));
+    assertThat(beforeExit.channels().getFirst().balance()).isNull();
+    assertThat(beforeExit.warnings()).anyMatch(warning -> warning.contains("is sealed"));
+    assertThat(afterExit.channels().getFirst().balance()).isEqualTo(Int128.ZERO);
+    assertThat(afterExit.channels().getFirst().exit().paidTotal()).isEqualTo(Int128.of(700 + 777));
+    assertThat(afterExit.warnings()).isEmpty();
   }
 
   @Test

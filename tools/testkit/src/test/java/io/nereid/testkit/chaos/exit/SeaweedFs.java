@@ -2,6 +2,7 @@ package io.nereid.testkit.chaos.exit;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.nereid.cluster.FreePorts;
 import io.nereid.cluster.deploy.Deployment;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.net.NodeId;
@@ -10,15 +11,12 @@ import io.nereid.watchtower.archive.S3ObjectStore;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** An S3-compatible server on loopback. Its program {@code weed} must be on the PATH. */
@@ -34,7 +32,9 @@ final class SeaweedFs implements AutoCloseable {
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(entry -> Files.isExecutable(Path.of(entry, "weed"))),
         "weed is not on PATH");
-    this.ports = findFreePorts(2 * SERVICES.size());
+    int portCount = 2 * SERVICES.size();
+    int firstPort = FreePorts.findRange(portCount);
+    this.ports = IntStream.range(firstPort, firstPort + portCount).boxed().toList();
     Files.createDirectories(directory);
     Path config =
         Files.writeString(
@@ -91,16 +91,6 @@ final class SeaweedFs implements AutoCloseable {
       }
       return false;
     }
-  }
-
-  private static List<Integer> findFreePorts(int count) throws IOException {
-    Set<Integer> ports = new LinkedHashSet<>();
-    while (ports.size() < count) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        ports.add(socket.getLocalPort());
-      }
-    }
-    return List.copyOf(ports);
   }
 
   /** Makes {@code watchtower} use the bucket from its next start. */
