@@ -131,3 +131,13 @@ The three watchtowers took about 260 µs a payment before these changes and [the
 | Their tokens' signatures | 7 | They arrive one at a time, so no batch forms. A MAC from the leader, which has checked the token, would remove them |
 | Index files | 6 | |
 | The collector and the compiler | 7 | |
+
+### At 250,000 batched payments a second
+
+That is 83,000 for each triple. `StoreBenchmark DIRECTORY RECORDING 16 3 100 83333 0 40 20000` ran all three watchtowers and their leaders in one process on four busy cores, which is an overload: each has four cores of its own in a deployment.
+
+- One watchtower took 14.6 µs and wrote 1.0 KB a payment, so it needs about 1.2 cores. History's loop, the busiest single thread, took 4.1 µs, or a third of a core.
+- With the parallel collector, the three together kept 1.2 to 1.7 GB after each of the last full collections, in 85 s of that overload. So the queues are bounded.
+- **With ZGC the heap of 8 GiB filled, in both of two runs, and allocations stalled for seconds.** The first guess was a leak. A major collection took 20 to 36 s on the saturated cores, so old garbage probably outran it. Neither run had an `OutOfMemoryError`.
+
+That rate was not measured on separate machines, nor for long enough to archive.
