@@ -27,7 +27,7 @@ A token's signature is now checked before its scope, since only the replica's lo
 
 | Interval, ms | Leader's loop, cores | Process, cores | p50 of queue; verify; commit; release, ms | p50 from arrival to receipt, ms |
 | --- | --- | --- | --- | --- |
-| Before, on other hosts, at 3,200 a second and server | 0.57 to 0.65 | 1.36 | 5.6; 1.7; 7.8; 11.8 | About 55 |
+| Before, on other hosts, at 3,200 a second and server | 0.57 to 0.65 | 1.36 | 5.6; 1.7; 7.8; 11.8 | A mean of 54 |
 | 10 | 0.31 | 1.19 | 5.1; 0.6; 3.7; 4.7 | 31.8 |
 | 7 | 0.33 | 1.17 | 3.6; 0.6; 3.1; 4.3 | 28.3 |
 | 5 | 0.40 | 1.38 | 2.6; 0.6; 3.0; 4.2 | 24.2 |
