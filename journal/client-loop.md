@@ -38,6 +38,19 @@ A round costs the leader's loop about 0.9 ms, so the interval is now 1.5 commit 
 
 **The split costs CPU time.** The client loop took 0.26 of a core. At full size, on noisy hosts and with overloaded gateways, a server's process then took 1.6 cores, or 590 µs a payment against 440 before. The leader's loop had 0.43 to 0.5.
 
+A later run on quiet hosts had the changes below, and 9,375 payments a second, which is each server's load at full size. Zone servers took about 400 µs a payment and wrote 18 MB/s each, and no leader moved.
+
+| Least interval; client loop's polls | Leader's loop, cores | Process, cores | p50 and p99 from arrival to receipt, ms |
+| --- | --- | --- | --- |
+| **5 ms; at once** | 0.38 to 0.47 | 1.17 to 1.43 | 21 to 24; 38 to 44 |
+| 5 ms; in ticks of 1 ms | 0.38 to 0.47 | 1.13 to 1.46 | 22 to 25; 47 to 57 |
+| 7.5 ms; at once | 0.33 to 0.45 | 0.93 to 1.35 | 25 to 27; 41 to 43 |
+
+Each cell is the range of the three servers. The guess that ticks would save wake-ups worth having was wrong. Wallets saw a p50 of 55 and a p99 of 245 ms in that run, so over half of their wait is now outside the zones.
+
+With batching clients, 40,000 payments a second, half of them to one merchant, were all final on such servers, at 148 µs each. The p50 was 118 ms. Each second's p99 was 2 to 6 s for the first 14 s after the step, and then 140 to 780 ms:
+each zone had more than its share of 32 payments to that merchant in flight, so they waited for [the window](admission.md).
+
 ## Each further change
 
 | Change | Its own effect |
@@ -60,8 +73,8 @@ A round costs the leader's loop about 0.9 ms, so the interval is now 1.5 commit 
 
 | Target | Now | Why |
 | --- | --- | --- |
-| A leader's loop below 25% | 31 to 40% at 2,400 payments a second | A round's fixed cost: the last signatures 15% of the loop, sockets and wake-ups 19%, signing 4%, compression 3% |
-| 280 µs a payment | 440 to 590 | Of 1.6 cores at full size: the leader's loop 0.45, the client loop 0.28, hashing and signatures 0.36, two following loops 0.18, syncs 0.15, the collector 0.08. Each payment is executed and hashed three times, and a block holds 3 to 6 payments |
-| Fewer bytes than 4.3 to 4.5 KB a payment | The same | By calculation about 0.8 KB of each of the three log copies are signatures and hashes, which compress no further. Only logging less, as [cursors](shorter-path.md#cursors-instead-of-countersignatures) do, would help |
-| No safepoint over 2 ms | 4 of 125, 2 of 30, and 23 of 144 on the server that lost cores | Probably the wait for a thread whose virtual CPU is not running |
+| A leader's loop below 25% | 38 to 47% | A round's fixed cost: the last signatures 15% of the loop, sockets and wake-ups 19%, signing 4%, compression 3% |
+| 280 µs a payment | 400 to 590 | Of 1.6 cores at full size: the leader's loop 0.45, the client loop 0.28, hashing and signatures 0.36, two following loops 0.18, syncs 0.15, the collector 0.08. Each payment is executed and hashed three times, and a block holds 3 to 6 payments |
+| Fewer bytes a payment | 4.3 to 4.5 KB from the process, and 5.7 at the disk | By calculation about 0.8 KB of each of the three log copies are signatures and hashes, which compress no further. Only logging less, as [cursors](shorter-path.md#cursors-instead-of-countersignatures) do, would help |
+| No safepoint over 2 ms | 6 of 205 on quiet hosts, and 23 of 144 on a server that lost cores | Probably the wait for a thread whose virtual CPU is not running |
 | One zone at 100,000 a second | Its loop takes 23 µs a payment, so about 42,000 by extrapolation from 17,000 | Execution is 25% of the loop, admission 21% and outcomes 10%. Moving row hashes, proofs and stateless checks to other threads would gain a fifth. Beyond that, execution must be parallel |

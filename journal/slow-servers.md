@@ -41,10 +41,11 @@ The wrong guess was that a loop below half a core is not slow from its own load.
 | --- | --- |
 | A process that uses half of its cores is busy | Saturation by its own workers |
 | An idle thread's lateness must be over twice the peer's plus 0.5 ms, unless the disk is the cause | A loop that is late from its own queue |
-| One handover for a server in 3 s; guests leave first; the successor leads the fewest groups | Groups that move together |
+| One handover a second for a server; guests leave first; the successor leads the fewest groups | Groups that move together |
 | The preferred replica takes over after 2 s, if a server leads several groups in its first 30 s | The first pile |
 
 With all but the second, a run on other hosts had each group at its own server 14 s after the start, and no handover afterwards. That included funding, and a step from nothing to 40,000 payments a second with half of them to one merchant.
+The interval was 3 s in those runs. `slow-server` then found a server whose second leader left after the 5 s that it allows.
 At full size, two of nine servers handed over. They had lost 2.1 and 1.0 cores.
 
 **A more sensitive rule was not built.** In 5 minutes on six machines, other tenants took a core or more in three episodes of about 20 s. An idle thread was then only 0.6 to 1.5 ms late, against 0.2, while the leader's stages tripled.

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerLatency {
   /**
-   * The peers' reports show one handover before the next starts, so groups do not move as a herd.
+   * The others' service times show one handover's effect before the next, so groups do not move as
+   * a herd. All must still leave a slow server within 5 s.
    */
-  private static final long HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final long HANDOVER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** What a real process can measure. Thread-safe. */
   public interface Probe {

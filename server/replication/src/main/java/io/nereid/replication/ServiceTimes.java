@@ -25,6 +25,9 @@ final class ServiceTimes {
   /** A slow window adds one to the score, and any other subtracts one. */
   private static final int SLOW_SCORE = 5;
 
+  /** A preferred leader stays this much longer than one that belongs to another server. */
+  private static final int GUEST_LEAD_WINDOWS = 2;
+
   private static final int SLOW_FACTOR = 3;
   private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -110,7 +113,9 @@ final class ServiceTimes {
    */
   List<NodeId> takeSuccessors(List<NodeId> followers, boolean isPreferred) {
     boolean awaitsOthers =
-        isPreferred && server.countLeaders() > 1 && slowWindowCount < 2 * SLOW_SCORE;
+        isPreferred
+            && server.countLeaders() > 1
+            && slowWindowCount < SLOW_SCORE + GUEST_LEAD_WINDOWS;
     List<NodeId> faster =
         score == SLOW_SCORE && !awaitsOthers ? listFasterPeers(followers) : List.of();
     if (faster.isEmpty() || !server.tryStartHandover(loop.nanoTime())) {

@@ -431,14 +431,15 @@ class RaftLogTest extends RunningGroupFixture {
     }
   }
 
-  @Test
-  void aPreferredLeaderLetsItsServersOtherLeaderLeaveFirst() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPreferredLeaderLetsItsServersOtherLeaderLeaveFirst(boolean hasOtherLeader) {
     preferCurrentLeader();
-    setOtherLeader(leader, true);
-    starveLeader(4_000);
-    assertThat(group.waitForLeader()).isSameAs(leader);
+    setOtherLeader(leader, hasOtherLeader);
+    starveLeader(3_200);
+    assertThat(group.waitForLeader() == leader).isEqualTo(hasOtherLeader);
 
-    starveLeader(3_000);
+    starveLeader(1_300);
     assertThat(group.waitForLeader()).isNotSameAs(leader);
   }
 
