@@ -1,4 +1,4 @@
-# A replaced replica process that resumes can lose commits
+# A replaced replica process that resumes can lose commits (partly open)
 
 Found by a model-run review of [overlapping processes](bug-restart-record-loses-commits.md). Shown in the simulator, also on dceecdca, and not tried on real processes.
 
@@ -13,9 +13,12 @@ or if B was cut off between its reply to Y and Y's next message. Refusing X as s
 **Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), which both peers sync and every message carries. X is refused, and starts its log again with a higher number.
 
 **Limit.** X may hold a record of B that B has since withdrawn at Y. If B then loses its disk and reaches only the resumed X, it joins by that record, and the two lose commits.
-Before records, B needed the third replica, which refuses X. Two replicas are faulty in this schedule, so the fault model now says that a replaced process counts until it has ended or is revoked, as `operator replace` does.
-Dropping records after a pause of their holder would not cover one that is only cut off, and would drop good ones on a busy machine. `PartialFailureTest.resumedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin` is expected to fail.
+Before records, B needed the third replica, which refuses X, so this narrows the fault model: a replaced process now counts as the faulty one until it has ended.
+A revocation helps only where it is installed, since B's empty disk has lost the fetched one.
+
+A holder drops its records after a pause of 5 s, which covers a paused X if its monotonic clock ran on. An X that was only cut off sees the same as a holder whose two peers are down, so no rule can cover it.
+`PartialFailureTest.isolatedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin` is expected to fail.
 
 **Tests.** `OverlappingProcessesTest`, `MembershipTest` and `RandomMembershipTest`.
 
-**Cost.** 16 bytes a message, and a sync on each replica when one of them is restarted.
+**Cost.** 20 bytes a message, and a sync on each replica when one of them is restarted.

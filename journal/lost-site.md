@@ -17,3 +17,17 @@ Model-run, with 4 zones at 300 payments a second, on 8 shared cores at a machine
 The first guess for the 8 s was the elections, so the second run timed them apart. The delay equals `Exchange.TIMEOUT`, after which the batch submitter gives up a request to its gateway.
 Since the submitter [probes a silent gateway](slow-gateways.md#a-gateway-that-goes-silent), one run on 4 shared cores paid again after 0.21, 0.53 and 0.79 s. Its p99 before, without the site and during its return were 999, 116 and 311 ms; 102, 39 and 335; and 25, 26 and 206.
 The returning processes share the eight cores with the others here, so the last column needs separate machines before it says anything about the servers.
+
+## A second site's power loss
+
+`chaos lost-site-crash` tests [exclusion](startup-guard.md#exclude-then-restart) on real processes. A SIGKILL loses no write, so an agent in each node keeps the bytes that every write replaces until its file is synced.
+At the power loss it lets a sync hang, restores those bytes, and blocks. Directory entries and torn writes are left to the simulator.
+
+Two runs with 4 zones, twelve processes and the generator on four shared cores had no violation and no failed payment. Each figure is the time from the start of the processes until every zone paid again.
+
+| Payments a second | Unsynced bytes lost | Current disk, s | Old disk, s | Empty disk, s |
+| --- | --- | --- | --- | --- |
+| 200 | 951 to 19,014 | 4.4, 6.9, 8.1 | 3.8, 5.0, 7.4 | 4.7, 5.4, 8.5 |
+| 1,000 | 603 to 36,447 | 11.2, 11.4, 12.0 | 5.6, 6.2, 12.9 | 7.0, 8.5, 9.7 |
+
+In all but one case payments resumed within 1.2 s of the node's readiness, and in that one after 3.7 s. The rest is its start and catch-up. The scenario has not run at full size.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.cluster.operator.RollingRestart;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.HealthProbe;
 import io.nereid.runtime.health.NetworkHealth;
@@ -97,6 +98,14 @@ class ConnectivityHealthTest {
 
   @Test
   void watchtowersThatFormNoQuorumKeepTheThirdRunning() {
+    // The leaders or the third would pass the new process's number on, which makes a quorum.
+    simulation
+        .getNetwork()
+        .dropMessages(
+            sent ->
+                sent.decode(ReleaseTopics.NOTICES).orElse(null) instanceof ReleaseTopics.ProcessSeen
+                    || (sent.source().equals(watchtowers.getLast().getNodeId())
+                        && sent.destination().equals(watchtowers.get(1).getNodeId())));
     simulation.getNetwork().partition(watchtowers.subList(0, 1), watchtowers.subList(1, 2));
     watchtowers.getFirst().restart();
 

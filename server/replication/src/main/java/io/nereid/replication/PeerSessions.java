@@ -30,6 +30,10 @@ final class PeerSessions {
   private static final Logger LOG = LoggerFactory.getLogger(PeerSessions.class);
   private static final int HEARTBEAT_TICKS = 4;
   private static final int MAX_HELD_MESSAGES = 64;
+
+  /** A process that has paused for this long may have been replaced, and its records withdrawn. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
+
   private static final Duration SHUTDOWN_PROBE_TIMEOUT = Duration.ofMillis(200);
 
   /** The wire format. */
@@ -68,6 +72,7 @@ final class PeerSessions {
   private @Nullable NodeId loggedExclusion;
   private NodeId lastSender;
   private long tickCount;
+  private long lastEventNanos;
   private boolean stopped;
 
   /** Non-null while a shutdown waits for the first probe reply. */
@@ -92,6 +97,7 @@ final class PeerSessions {
     this.store = store;
     this.guard = guard;
     this.listener = listener;
+    this.lastEventNanos = env.loop().nanoTime();
     this.lastSender = peers.getFirst();
     this.registry =
         new ProcessRegistry(
@@ -113,6 +119,7 @@ final class PeerSessions {
   }
 
   void tick() {
+    dropRecordsAfterPause();
     membership.tick();
     boolean isPeriodOver = ++tickCount % HEARTBEAT_TICKS == 0;
     for (NodeId peer : peers) {
@@ -176,6 +183,7 @@ final class PeerSessions {
         || (stopped && onShutdownAnnounced == null)) {
       return;
     }
+    dropRecordsAfterPause();
     if (!registry.isKnown(packet.numbers())) {
       registry.runWhenKnown(packet.numbers(), () -> receive(peer, packet));
     } else if (packet.message() instanceof Message.Probe) {
@@ -184,6 +192,14 @@ final class PeerSessions {
     } else if (registry.isCurrent(members.indexOf(peer), packet.numbers())) {
       receiveCurrent(peer, packet);
     }
+  }
+
+  private void dropRecordsAfterPause() {
+    long nowNanos = env.loop().nanoTime();
+    if (nowNanos - lastEventNanos > MAX_PAUSE.toNanos()) {
+      membership.dropRecords();
+    }
+    lastEventNanos = nowNanos;
   }
 
   private void receiveCurrent(NodeId peer, Packet packet) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -38,17 +39,26 @@ class PartialFailureTest extends RunningGroupFixture {
     group.waitForCommands(10);
   }
 
+  @Test
+  void resumedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
+    assertReplacedHolderLetsNoEmptyReplicaJoin(Host::pause);
+  }
+
   /** Outside the fault model: the first holder still runs when a second replica loses its disk. */
   @Test
   @ExpectedToFail(
       value = "journal/bug-replaced-process-resumes.md",
       withExceptions = AssertionError.class)
-  void resumedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
+  void isolatedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
+    assertReplacedHolderLetsNoEmptyReplicaJoin(_ -> {});
+  }
+
+  private void assertReplacedHolderLetsNoEmptyReplicaJoin(Consumer<Host> holderFault) {
     Host holder = otherFollower;
     Host spare = simulation.addSpareHost(holder.getNodeId(), env -> group.startReplica(env, 0));
     network.isolate(follower);
     runMillis(2_000);
-    holder.pause();
+    holderFault.accept(holder);
     network.isolate(holder);
     moveAddress(spare);
     runMillis(1_000);

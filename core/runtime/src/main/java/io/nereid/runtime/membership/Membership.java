@@ -38,6 +38,9 @@ public final class Membership {
 
   public static final int NOBODY = -1;
 
+  /** Exceeds the sequences that a peer can have used without an answer. */
+  private static final long SEQUENCE_GAP = 1L << 32;
+
   /**
    * The sender's state toward the receiver. It may be lost, repeated or reordered.
    *
@@ -134,6 +137,9 @@ public final class Membership {
     Peer peer = peers[sender];
     peer.isAvailable = heartbeat.isAvailable();
     peer.confirmedSequence = Math.max(peer.confirmedSequence, heartbeat.appliedSequence());
+    if (isJoined && peer.confirmedSequence > sequence) {
+      sequence = peer.confirmedSequence + 1; // See dropRecords.
+    }
     if (isHolder(sender) && record == null && peer.confirmedSequence == sequence) {
       excludedMember = NOBODY;
     }
@@ -199,6 +205,17 @@ public final class Membership {
   public void discardReplies() {
     for (Peer peer : peers) {
       peer.hasReplied = false;
+    }
+  }
+
+  /**
+   * Deletes the held records, and refuses their delayed copies. An author that still runs sees the
+   * higher sequence, and sends its record again.
+   */
+  public void dropRecords() {
+    for (Peer peer : peers) {
+      peer.heldRecord = null;
+      peer.appliedSequence += SEQUENCE_GAP;
     }
   }
 

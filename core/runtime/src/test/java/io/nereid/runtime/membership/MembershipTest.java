@@ -133,6 +133,18 @@ class MembershipTest {
   }
 
   @Test
+  void aDroppedRecordReturnsOnlyFromARunningAuthor() {
+    Packet record = delayRecord();
+    c.receive(record);
+    c.membership.dropRecords();
+    c.receive(record);
+    assertThat(c.membership.getHeldRecord(b.member)).isNull();
+
+    b.exchangeWith(c);
+    commit(b.startSuccessor(Disk.EMPTY), c);
+  }
+
+  @Test
   void aHolderThatHasNotJoinedKeepsNoRecord() {
     Process c1 = c.startSuccessor(c.disk);
     c1.exchangeWith(b);

@@ -69,6 +69,11 @@ class RandomMembershipTest {
         case 1 -> startWithFault(process);
         case 2 -> endEarlierProcess(process);
         case 3 -> backups.get(process.member).add(process.disk);
+        case 16 -> {
+          if (triple.random.nextInt(4) == 0) {
+            process.membership.dropRecords();
+          }
+        }
         case 4, 5 -> process.excludeThirdBeside(peer);
         case 6, 7 -> {
           if (process.registry.hasNumber()) {

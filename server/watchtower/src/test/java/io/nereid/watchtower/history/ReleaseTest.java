@@ -210,6 +210,16 @@ class ReleaseTest {
   }
 
   @Test
+  void restartedWatchtowerFormsAQuorumWithAPeerThatItCannotReach() {
+    network.partition(watchtowers.subList(0, 1), watchtowers.subList(1, 2));
+    watchtowers.getFirst().restart();
+    simulation.runFor(SECOND);
+    watchtowers.getLast().crash();
+    leader.releaseBlocks(1);
+    assertThat(leader.tryConfirm()).isTrue();
+  }
+
+  @Test
   void restartedWatchtowerNeedsAFreshLedgerHead() {
     simulation.getHost(NodeId.LEDGER).crash();
     watchtowers.get(1).restart();
