@@ -29,3 +29,14 @@ and three rebuilds. It was stopped for lack of time. The other nine passes have 
 **Runs with the restored limit.** Both used `--zones 4 --servers 3 --gateways 1 --rate 300 --seed 839201`, on 8 shared cores at a load average of 35 to 85. The first failed before its first fault: a watchtower now merges the rows of busy
 channels in memory, so those of 2,000 shoppers never reached the 1 MiB that writes the totals file. With that threshold counted before merging, the second injected 69 faults, and completed 3 of the 16 passes
 before it was stopped after 10 minutes. Its one violation, the exit of a watchtower that was starting, coincides with that stop's SIGTERM, which is the inferred cause. No run has reached the end.
+
+**Five more runs**, with the same options, on 4 cores that builds and tests shared, at a load average of 40 to 150. None found a wrong answer, and none reached the end.
+
+| Run | Ended in pass | With | Cause |
+| --- | --- | --- | --- |
+| 1 | 2 | No file `released/backfilled` in 120 s | The second run, which was stopped, showed a backfill of 0.7 MB/s, with a pause of 100 ms after each small segment. It is now paced by bytes. That was a wrong guess for this failure |
+| 3 | 2 | The same | The scenario killed the node at each poll for the file, and a backfill starts only after a second. It now waits for the file first, within the same limit |
+| 4 | 2 | No payment in 120 s | It paused the leader just after it had resumed an excluded replica, which [needs that leader](../docs/security.md) for its readmission. It now waits for the readmission |
+| 5 | 3, after 13 minutes | No file `released/backfilled` in 120 s | Three rebuilt replicas had copied about 100 MB each of the zones' whole history, and were not done. The last 40 MB took 150 s. The archive had 2,890 packs, so it is inferred that each answer held one small pack |
+
+The history grows with each pass, so the last cause needs answers that span packs. The limit was not changed.

@@ -58,6 +58,10 @@ Such a call can pay nothing, so only its wording waits. Each remedy needs a reco
 | A flag at home | It stops real payments while the old zone is down, [which was a bug](bug-exited-zone-outage-stops-moved-key.md) |
 | An order on the ledger that names the new zone | Sound, and not built. It needs a new claim and its table, and a move would wait for a ledger block |
 
+**Launch day.** The question was whether 2,000 first payments a second, and a float that sends 5,000, raise anyone's p99. That needs more generators than one machine has. One run of 40 s had 16 zones on 3 servers, 3 watchtowers and 5 gateway
+machines of 4 cores, and 2,500 usual visits a second. All 380,259 payments became final, and every balance was exact. The p50 and p99 were 43 and 90 ms for the usual payments, 47 and 94 for the first ones, and 43 and 73 for the top-ups.
+No run at that rate without the launch was made, and none at full size. A new wallet reads its view and its evidence at once, and so opens two connections.
+
 **Tests.** `HomeZoneTest`, `RequestCountTest`, `home-zone.test.ts`, and `test-vectors/keys.json`, which a script made with OpenSSL and neither SDK. `RandomFaultTest.paysEachReferenceOnceAcrossZones` runs copies in three zones and an exit under
 faults: 100 seeds pass. Its first version also passed without rule 2, since the home channel nearly always paid first; the other copies now start earlier, and 1 of its 8 default seeds fails without that rule. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
 

@@ -3,7 +3,7 @@
 The generator of `bench --clients wallets` took 1,840 µs of CPU a visit, as much as the servers, and its waits count as latency.
 The aim was 1,000 µs, with no shortcut that a wallet or a merchant could not take, other than sharing a process.
 
-**The aim was missed, and the total did not measurably fall.** Some parts got cheaper, and the scheduling that protects payments cost about as much.
+**The aim is missed.** The first changes below gained nothing measurable in total. [Replacing whole layers](#replacing-layers) then gained about 30%, to 1,230 to 1,860 µs on hosts where a visit had taken 1,880 to 2,420.
 
 All local figures are from a 32-core VM with a load average of 50 to 140. Its speed changed by up to half between runs, so each run also lists the gateways' CPU as a yardstick.
 The load was 1,000 visits a second, to 48 zones with 6,000 merchants.
@@ -55,7 +55,38 @@ An overloaded generator, whose loops never sleep, took 1,350 µs.
 - **The busiest merchant on one thread.** It caught up at about 7,700 credits a second while it was paid 5,000. It now verifies on workers, as the SDK does elsewhere.
   That the thread was the limit is a guess, since its pages were also being refused. In the last full-size run its median was 209 ms, and its payers' 202.
 
+## Replacing layers
+
+If every part runs on cold caches, its cost follows the amount of code that it touches. So each general library on the path gave way to a small piece of code, in the SDK itself.
+
+| Was | Is | Share of the visits' process, before and after |
+| --- | --- | --- |
+| Jackson | `JsonTranscoder` reads the servers' own layout into the binary encoding, and leaves any other input to Jackson. Gateways parse submissions with it too | Decoding 4.8% and 3.0%, of which the pages are binary in both |
+| `SslHandler` and its `SSLEngine` | The gateways' `BoringSslHandler`, which now serves both ends. The JDK still validates the chain, but it matches a host name only for an engine, so `ChainValidator` does that | The close alone 3.0% and 0.8% |
+| Netty's HTTP codec | One pre-encoded head, and `HttpResponseReader` | Not separated; the new reader takes 1.7% |
+| A timer of the loop for each timeout | `CoarseTimers`, and one timer in 42 s for an idle stream | The timer queue 2.9%, and under 0.7% |
+| Loops for the peak of the load, and two for the merchants | Loops for its mean | Not separated |
+
+The shares are from one profile each, on different hosts, and the first was of an overloaded run. They show directions, and not each change's gain.
+
+A shared machine could not decide the total, so three builds ran side by side on ten generator machines of 6 cores, against one network of 16 zones. Each offered 600 visits a second for 40 s after 45 s of warm-up, and held 8,000 streams. Every payment became final.
+
+| Build | µs a visit on each machine, merchants included | Mean | The payer's median lateness plus verification, ms |
+| --- | --- | --- | --- |
+| 9484a0e2 | 1,879; 2,122; 2,423 | 2,141 | 0.3; 0.5; 0.9 |
+| **bf6637d0** | 1,234; 1,399; 1,862 | 1,498 | 0.2; 0.3; 0.4 |
+| The same, polling once a millisecond | 1,385; 1,483; 1,847; 1,884 | 1,650 | 0.8 to 0.9 |
+
+This is one run, and the hosts differ by as much as the builds. Polling in ticks shows no gain and adds latency, so it was dropped. An earlier run of the same kind is void: the profiler wrote into the merchants' pipe.
+
+**A wrong key.** The first `ChainValidator` cached by host alone, so two gateways of one machine replaced each other's chain, for 2% of the CPU.
+
+## Packets
+
+The client's side is at its minimum: SYN, ClientHello with the first acknowledgement, Finished with the first request, two more requests, and one reset. Its one bare acknowledgement is for the first read, 500 ms before the payment,
+without which the gateway would retransmit after 200 ms.
+
 ## What is left
 
-Netty's `SslHandler` creates two exceptions at each close, for 25 µs, and with its engine takes about 50 more. The gateways' handler that calls BoringSSL directly has neither.
-Beyond that, only busier loops would warm the caches, and they would add latency.
+Of the visits' process, the TLS handshake's native code takes about 22%, Ed25519 14%, sockets and waiting for events in the kernel about 25%, and the engine 5%. With the merchant's three signatures, that alone is about 1,000 µs on these hosts.
+Checking many visits' signatures in one batch would be cheaper, but separate phones could not do it. They could not share [the validated chain](../docs/benchmark.md#wallets) either.
