@@ -47,7 +47,10 @@ for that hour, and no cancellation reaches so far. So the store keeps one report
 agree within 2 s, and uses the earlier one. A reboot or a suspension only lowers the projection. An expiry is too late only if both clocks are 10 s ahead, which a common drift of 100 ppm reaches after 28 hours, so a report lasts 24.
 TypeScript also needed its references: it stores 4 bytes of a hash for each of the first 2,048 states, and searches on a match. A browser has no clock that outlasts the page, and still reads.
 
-The cost is that a wallet whose zone is down behind a live gateway now sends its transfer, and reports `unknown` where the read gave `not_sent`. A running Java wallet already did so for a minute after each read.
+The first version always skipped the read. On a key that four devices used in turn, a cold start then took 8 round trips instead of 5, since the reads after the conflict opened connections of their own. A store now skips the read only
+if the last two states were its own. The first conflict after that still costs those 8.
+
+The other cost is that a wallet whose zone is down behind a live gateway now sends its transfer, and reports `unknown` where the read gave `not_sent`. A running Java wallet already did so for a minute after each read.
 
 **Not met: an exited home channel still searches every zone** before it reports `channel_exiting`, since the key may have moved and paid. Beside a lost zone that call is `not_sent`, and `HealedPhase` excuses that, as it does for every exited wallet.
 Such a call can pay nothing, so only its wording waits. Each remedy needs a record of the move that the exited wallet can read without the new zone:

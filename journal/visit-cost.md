@@ -84,7 +84,7 @@ This is one run, and the hosts differ by as much as the builds. Polling in ticks
 ## Packets
 
 The client's side is at its minimum: SYN, ClientHello with the first acknowledgement, Finished with the first request, two more requests, and one reset. Its one bare acknowledgement is for the first read, 500 ms before the payment,
-without which the gateway would retransmit after 200 ms.
+without which the gateway would retransmit after 200 ms. A capture shows those 12 packets in both directions, one more if the payment takes over 40 ms, and two for a page.
 
 ## What is left
 

@@ -173,9 +173,12 @@ export class TopologyFollower {
     if (terms.revision <= this.#getRevision()) return;
     this.#config = { ...this.#config, topology: parseJson(Topology, terms.json), signedTopology: signed };
     this.#shuffleGateways();
+    // The operator signs the permissions with the topology, but `client.json` has them beside it.
+    const { permissions, ...topology } = JSON.parse(terms.json) as { permissions?: object };
     this.options.onTopologyChange?.({
       ...(ClientConfig.toJson(this.#config) as object),
-      topology: JSON.parse(terms.json) as unknown,
+      topology,
+      ...(permissions && { permissions }),
     });
   }
 

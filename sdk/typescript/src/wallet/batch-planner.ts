@@ -46,7 +46,7 @@ interface Head {
  */
 export class BatchPlanner {
   #head: Head | undefined;
-  #needsRead = false;
+  #needsRead: boolean;
 
   constructor(
     private readonly state: WalletState,
@@ -55,7 +55,10 @@ export class BatchPlanner {
     private readonly getUptimeMillis: (() => number) | undefined,
     /** Present in a device's wallet. */
     private readonly grant?: GrantTerms,
-  ) {}
+  ) {
+    // A device reads first, which tells it of its revocation.
+    this.#needsRead = grant !== undefined;
+  }
 
   invalidateHead(): void {
     this.#head = undefined;
@@ -149,10 +152,12 @@ export class BatchPlanner {
 
   /** Builds on the store if nothing in it is undecided, and the zone's time is known without a request. */
   #restoreHead(): Head | undefined {
-    const { evidence, attempts, hasExit, sequence, zoneTime: sample } = this.state;
+    const { evidence, attempts, hasExit, sequence, foreignSequence, zoneTime: sample } = this.state;
     const isDecided = attempts.list().length === 0 && attempts.lostTransferExpiry === undefined;
     if (this.#needsRead || !this.getUptimeMillis || !sample || !isDecided || hasExit || sequence === 0n)
       return undefined;
+    // If another device made one of the last two payments, a conflict is likely, and costs more than a read.
+    if (foreignSequence !== undefined && sequence < foreignSequence + 2n) return undefined;
     const zoneTime = estimateZoneTime(sample, this.getUptimeMillis(), Date.now());
     if (zoneTime === undefined) return undefined;
     // Not recent until the zone has answered.

@@ -48,6 +48,7 @@ const Content = struct({
   instanceId: optional(text),
   paidKeys: optional(text),
   zoneTime: optional(ZoneTimeSample),
+  foreignSequence: optional(u64),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
@@ -69,6 +70,8 @@ export class WalletState implements ChannelObserver {
   readonly attempts = new Attempts();
   readonly paidKeys = new PaidKeys();
   zoneTime: ZoneTimeSample | undefined;
+  /** The last state that this store was not waiting for, and so probably another device's. */
+  foreignSequence: bigint | undefined;
   hasExit = false;
   /** A ledger head with the zones' replaced keys, which saves a cold start from fetching one. */
   keysHead: LedgerHead | undefined;
@@ -212,6 +215,7 @@ export class WalletState implements ChannelObserver {
     if (!isUnsettled(record)) this.#pending.delete(sequence);
     else if (isOwn || (record.status === 'withdrawal' && sequence > this.sequence))
       this.#pending.set(sequence, record);
+    if (!isOwn && sequence > this.sequence) this.foreignSequence = sequence;
     this.attempts.acceptRecord(record);
     this.paidKeys.addDebit(record.state.debit.transfer.terms);
     const isNewer = sequence === this.sequence ? record.status !== 'pending' : sequence > this.sequence;
@@ -304,6 +308,7 @@ export class WalletState implements ChannelObserver {
       instanceId: this.#instanceId,
       paidKeys: this.paidKeys.digests,
       zoneTime: this.zoneTime,
+      foreignSequence: this.foreignSequence,
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
     return JSON.stringify(Object.assign({}, identity, content));
@@ -332,6 +337,7 @@ export class WalletState implements ChannelObserver {
     this.#instanceId = content.instanceId;
     this.paidKeys.digests = content.paidKeys ?? '';
     this.zoneTime = content.zoneTime;
+    this.foreignSequence = content.foreignSequence;
     this.isSearchFinal = content.isSearchFinal ?? false;
     this.isFirstTransferSigned = content.isFirstTransferSigned ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));

@@ -3,6 +3,7 @@ package io.nereid.client.store;
 import io.nereid.client.store.KeyValueLog.TrieKey;
 import io.nereid.protocol.core.Int128;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredZoneTime {
   private static final TrieKey KEY = TrieKey.ofName("zone-time");
+  private static final TrieKey FOREIGN_SEQUENCE_KEY = TrieKey.ofName("foreign-sequence");
 
   /** A drift of 100 ppm then stays below the 10 s by which an expiry may be too late. */
   private static final long MAX_AGE = Duration.ofHours(24).toMillis();
@@ -26,10 +28,13 @@ public final class StoredZoneTime {
 
   private final KeyValueLog log;
   private @Nullable Sample sample;
+  private long foreignSequence;
 
   StoredZoneTime(KeyValueLog log) {
     this.log = log;
     this.sample = log.get(KEY, Sample.class);
+    this.foreignSequence =
+        Objects.requireNonNullElse(log.get(FOREIGN_SEQUENCE_KEY, Long.class), 0L);
   }
 
   /** The next commit stores it. */
@@ -46,6 +51,20 @@ public final class StoredZoneTime {
    */
   public OptionalLong estimateTime(long monotonicTime, long wallTime) {
     return projectTime(monotonicTime, MAX_AGE, wallTime, MAX_DISAGREEMENT);
+  }
+
+  /** Records a state that this store was not waiting for, and so probably another device's. */
+  public void recordForeignState(long sequence) {
+    foreignSequence = sequence;
+    log.put(FOREIGN_SEQUENCE_KEY, Long.class, sequence);
+  }
+
+  /**
+   * Returns whether another device made one of the two payments up to {@code latestSequence}. A
+   * transfer without a read would then likely conflict, which costs more than the read.
+   */
+  public boolean isChannelShared(long latestSequence) {
+    return foreignSequence > 0 && latestSequence < foreignSequence + 2;
   }
 
   private OptionalLong projectTime(

@@ -227,7 +227,7 @@ final class PaymentQueue implements Pipeline.Listener {
         && call.cancellation == CancellationState.NONE) {
       pipeline.cancelEarlierTransfers(call);
     }
-    if (!wallet.clock().trySynchronize()
+    if (!wallet.clock().trySynchronize(store.getLatestSequence())
         || (!isRefreshed
             && (orphan != null
                 || store.getOrphans().mayHaveLostTransfers()

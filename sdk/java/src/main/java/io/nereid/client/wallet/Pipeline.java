@@ -134,6 +134,7 @@ final class Pipeline {
     if (store.getLatestSequence() > store.getSignedSequence()) {
       orphanAll();
       store.confirmLatestState();
+      store.getZoneTime().recordForeignState(store.getLatestSequence());
     }
     return !isBehind();
   }

@@ -33,7 +33,8 @@ record WalletContext(
     EventLoop loop = network.getLoop();
     WalletStore store = new WalletStore(network, directory, segmentBytes, owner.channel());
     ZoneClock clock = new ZoneClock(loop, store.getZoneTime());
-    if (!store.getOrphans().listAll().isEmpty()) {
+    // A read decides the orphans, and tells a device of its revocation.
+    if (grants != null || !store.getOrphans().listAll().isEmpty()) {
       clock.invalidate();
     }
     ChannelReader watchtowers = network.createWatchtowerReader(owner);

@@ -27,9 +27,12 @@ final class ZoneClock {
     this.stored = stored;
   }
 
-  /** Returns false if the zone must be asked for its time. */
-  boolean trySynchronize() {
-    if (!isSynchronized() && !needsReport) {
+  /**
+   * Returns false if the zone must be asked for its time, before a state after {@code
+   * latestSequence}.
+   */
+  boolean trySynchronize(long latestSequence) {
+    if (!isSynchronized() && !needsReport && !stored.isChannelShared(latestSequence)) {
       stored
           .estimateTime(getMonotonicMillis(), loop.currentTimeMillis())
           .ifPresent(this::setSample);

@@ -59,6 +59,18 @@ class ReturningWalletTest {
     assertThat(shop.getBalance()).isEqualTo(10);
   }
 
+  @Test
+  void readsFirstUntilItHasMadeTwoPaymentsInARow() {
+    alice.restoreFromKey().pay(shop, 5, "other device");
+    alice.getHost().start();
+    payShop("after a conflict");
+
+    alice.getHost().restart();
+    assertReadsFirst(alice.recordRequests(() -> payShop("first in a row")));
+    alice.getHost().restart();
+    assertThat(alice.recordRequests(() -> payShop("second in a row"))).hasSize(1);
+  }
+
   private static void assertReadsFirst(List<String> paths) {
     assertThat(paths.getFirst()).startsWith("/v1/channels/");
     assertThat(paths).containsOnlyOnce("/v1/transfers/batch");
