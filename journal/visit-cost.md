@@ -79,6 +79,8 @@ A shared machine could not decide the total, so three builds ran side by side on
 
 This is one run, and the hosts differ by as much as the builds. Polling in ticks shows no gain and adds latency, so it was dropped. An earlier run of the same kind is void: the profiler wrote into the merchants' pipe.
 
+At 937 visits a second each, ten machines of a later run took 1,072 to 1,594 µs, with a median of 1,434. Its busiest merchant verified 37 ms after its payers, against 1 ms in the run above, and that is not explained.
+
 **A wrong key.** The first `ChainValidator` cached by host alone, so two gateways of one machine replaced each other's chain, for 2% of the CPU.
 
 ## Packets
