@@ -60,7 +60,7 @@ class RandomOverlapTest extends RunningGroupFixture {
   private void injectFault(Host host) {
     Host other = drawElement(hosts);
     Host faulty = random.nextBoolean() ? spare : follower;
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(19)) {
       case 0, 1 -> {
         network.heal();
         network.isolate(drawElement(group.hosts));
@@ -100,6 +100,11 @@ class RandomOverlapTest extends RunningGroupFixture {
       case 14 -> faulty.pause();
       case 15 -> host.getDrive().setLatency(Duration.ofMillis(random.nextInt(1, 60)));
       case 16 -> faulty.crash();
+      case 17 -> {
+        host.pause(); // For long enough that it drops the records that it holds.
+        runMillis(5_500);
+        host.resume();
+      }
       default -> network.heal();
     }
   }
