@@ -12,7 +12,7 @@
 | `HoldDuty`, before the update with the seal | The fallback paid 600 too much | Holds every exit until that update |
 | `HoldDuty`, for blocks copied after the seal | The same | Each sample requests an update, and an overdue one holds every exit |
 | `ReceiptDuty`, `CheckedExits` | The same, for another zone's exit | A check covers only the exits that preceded its update |
-| `ReportSource` | A live zone was attested as down | Attests only a report that was read after an update, for which it waits 150 ms. A first fix required an unchanged head instead, and `lost-group` then had an unproved zone once, probably one that was resuming |
+| `ReportSource` | A live zone was attested as down | Attests only a report that was read after an update, for which it waits 400 ms. With 150 ms, three scenarios had unproved zones at a load average of 180, though starvation alone may explain that. A first fix required an unchanged head instead, and `lost-group` then had an unproved zone once, probably one that was resuming |
 | `BlockHashRoute` | 404 for a synced block | Waits 1 s for an update, then answers 503 |
 
 **Test.** `LaggingHistoryTest`.

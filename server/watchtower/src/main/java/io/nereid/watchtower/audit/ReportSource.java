@@ -29,8 +29,11 @@ public final class ReportSource {
   /** A zone that is less far behind may be about to close the epoch with a failing checkpoint. */
   private static final int MIN_MISSED_EPOCHS = 2;
 
-  /** With the timeout of the report's read, shorter than a round of {@link CutCollector}. */
-  private static final Duration UPDATE_TIMEOUT = Duration.ofMillis(150);
+  /**
+   * Most of a round of {@link CutCollector}, since the zone is unproved without the update. The
+   * rest lets the exits' attestation arrive even then.
+   */
+  private static final Duration UPDATE_TIMEOUT = Duration.ofMillis(400);
 
   private final Map<Integer, PublicReader> readers = new HashMap<>();
   private final Map<Integer, RecentCheckpoints> recentCheckpoints = new HashMap<>();
