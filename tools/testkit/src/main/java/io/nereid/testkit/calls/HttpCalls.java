@@ -78,7 +78,7 @@ final class HttpCalls implements AutoCloseable {
                 signer.address(),
                 index + 1L,
                 Grant.Kind.DEVICE,
-                CallFixture.deriveAddress(CallFixture.ZONE, index).key(),
+                CallFixture.deriveAddress(CallFixture.ZONE, Integer.MIN_VALUE + index).key(),
                 null,
                 null,
                 expiresAt,
