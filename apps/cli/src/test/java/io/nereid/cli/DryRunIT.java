@@ -64,9 +64,11 @@ class DryRunIT {
     argumentsByCommand.put("grant-support", List.of("second", "--output=" + rows + ".second"));
     argumentsByCommand.put("revoke-support", List.of("first"));
     argumentsByCommand.put("enable-grants", List.of());
-    argumentsByCommand.put("issue-key", List.of("aml", "--role=compliance", "--key=" + rows + ".aml"));
+    argumentsByCommand.put(
+        "issue-key", List.of("aml", "--role=compliance", "--key=" + rows + ".aml"));
     argumentsByCommand.put("revoke-key", List.of("push"));
-    argumentsByCommand.put("add-ledger-copies", List.of(host, host, "--peer-ports=4,5", "--http-ports=6,7"));
+    argumentsByCommand.put(
+        "add-ledger-copies", List.of(host, host, "--peer-ports=4,5", "--http-ports=6,7"));
     runOperator(0, "issue-key", List.of("push", "--role=feed", "--key=" + rows + ".push"));
     runOperator(0, "grant-support", List.of("first", "--output=" + rows + ".first"));
     // AddZoneIT has the dry run of register-zone, which needs a running added zone.

@@ -98,7 +98,7 @@ final class Grants implements Scenario {
           "the deposit",
           owner.deposit(run.getCluster().getTreasuryKey(), DEPOSIT, "funds").status());
       // Nodes that adopt a new topology connect without the proxies, so the partition comes first.
-      try (Phone phone = addPhone(run, owner)) {
+      try (Phone phone = addPhone(run, owner, LIMITS)) {
         payThroughFault(
             run,
             phone,
@@ -107,9 +107,10 @@ final class Grants implements Scenario {
             NetworkFaults::partitionNodes);
         checkRevocation(run, owner, phone, shop);
       }
+      checkPeriodLimit(run, owner, shop);
       issueServiceKeys(run);
       for (int round = 0; round < FAULTS.size() || !run.isDurationElapsed(); round++) {
-        try (Phone phone = addPhone(run, owner)) {
+        try (Phone phone = addPhone(run, owner, LIMITS)) {
           payThroughFault(
               run,
               phone,
@@ -140,11 +141,25 @@ final class Grants implements Scenario {
                     .toList()));
   }
 
-  private static Phone addPhone(ChaosRun run, Wallet owner) {
+  /** The period never ends, so the second payment is refused on a machine of any speed. */
+  private static void checkPeriodLimit(ChaosRun run, Wallet owner, Address shop) {
+    try (Phone phone = addPhone(run, owner, new Limits(AMOUNT, AMOUNT, 0))) {
+      Wallets.requireFinal(
+          "the payment within the limit", phone.wallet.pay(shop, AMOUNT, "within").status());
+      PaymentResult result = phone.copy.pay(shop, AMOUNT, "above");
+      run.require(
+          result.reason() == AbandonReason.GRANT_LIMIT,
+          "GrantLimit",
+          "a payment above the period's limit ended with " + result);
+      run.recordMeasurement("device_refusals", 1);
+    }
+  }
+
+  private static Phone addPhone(ChaosRun run, Wallet owner, Limits limits) {
     SigningKey key = SigningKey.generate(run.getRandom());
     DeviceAuthorization authorization =
         owner.addDevice(
-            key.getPublicKey(), new DeviceOptions(LIMITS, Duration.ofHours(1), "phone"));
+            key.getPublicKey(), new DeviceOptions(limits, Duration.ofHours(1), "phone"));
     // A wallet's directory is named after its key's own address, so the zones differ.
     List<Wallet> wallets = new ArrayList<>();
     for (int zone = 0; zone < 2; zone++) {
@@ -269,7 +284,7 @@ final class Grants implements Scenario {
   private static void exitWithDeviceEvidence(
       ChaosRun run, ServiceClient service, Wallet owner, long expected) {
     LedgerTally ledger = new LedgerTally(run);
-    try (Phone phone = addPhone(run, owner)) {
+    try (Phone phone = addPhone(run, owner, LIMITS)) {
       run.getClients().call(_ -> service.setFrozen(owner.getAddress(), true, TIMEOUT));
       phone.wallet.refreshEvidence();
       owner.importEvidence(phone.wallet.exportEvidence());
