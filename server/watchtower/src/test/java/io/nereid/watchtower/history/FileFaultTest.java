@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.peer.api.PageQuery;
-import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.peer.watchtower.ZoneSnapshot;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
@@ -187,12 +186,7 @@ class FileFaultTest {
 
     restartWithoutIndex();
 
-    long blockBytes =
-        fixture.zones.stream()
-            .flatMap(zone -> zone.blocks.stream())
-            .mapToLong(block -> BlockReleaser.encodeBlock(block.getBlock()).length)
-            .sum();
-    assertThat(getLogBytes() - logBytes).isLessThan(blockBytes / 4);
+    assertThat(getLogBytes() - logBytes).isLessThan(logBytes / 4);
     assertServesEverythingAlone();
   }
 
