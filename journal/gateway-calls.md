@@ -42,3 +42,16 @@ change saves by itself was not measured.
 - A gateway splits a batch into single calls, so a new leader completes it. Before, the response ended and the client resubmitted the rest.
 - A subscription whose zone cannot sign waits at the group's leader, so the gateway needs no state for each zone's term.
 - A pending outcome now carries the leader's own finality label. The gateway had marked every one as unknown, since a batch has no label for each item.
+
+## Fewer frames
+
+At full size, about 8,000 of a zone server's 11,000 packets a second were on its 32 links to gateways.
+
+| Change | Effect |
+| --- | --- |
+| A deadline of 10 ms for each frame, instead of a common tick | Calculated: 137 instead of 180 frames a second on a link. Not measured by itself |
+| No wait for reads, alternating every 10 s at a third of the full size | 1.6 instead of 1.0 messages a visit, 1.4 more packets and 15 µs more at the gateway. A payment's round trip rose from 12 to 17 ms. So the wait pays |
+| A client starts at a gateway in the share of its zone's group | About 40 busy links instead of 288 thin ones at full size. At a third, a gateway still sent 0.6 to 1.0 messages a visit, since each payment left at once |
+| A busy link's frames are 2 ms apart | SPACING |
+
+The shares assume that zones have about equally many clients. Otherwise a busy group's gateways fill first, and reset their excess, which goes to any other. Clients of one public name, and the TypeScript SDK, still spread over all gateways.

@@ -62,6 +62,37 @@ over 40 ms, and Linux cannot raise that limit, so those fall only with the laten
 At 5,000 credits a second it fell 27 s behind. It buffered 1,024 credits, which is 200 ms, and then read one page of 500 for each round trip of over 100 ms, so it could not catch up. Many of those pages also failed.
 It now buffers 8,192 and reads four pages at a time. This was derived from the limits, and not reproduced on one machine.
 
-## The question for separate machines
+## On separate machines
 
-Do the polling and the wait of reads for a frame pay for their latency, counting the tunnel's CPU, and what does a surge of three times the load cost?
+The question was which of these settings pay once packets cost what they do at full size. Five machines of 4 cores ran two gateways each, at 940 visits a second and 12,500 streams a gateway. A signature check took 43 to 53 µs.
+Variants shared a machine, or alternated every 10 s. Each row is one run, in µs a visit without the compiler.
+
+| Variant | Without; with | Verdict |
+| --- | --- | --- |
+| Polling once a millisecond, alternating, on four machines | 745; 722. 690; 677. 699; 665. 691; 677. The tunnel's share did not change | Deleted: 20 µs for a millisecond of each payment. A run with bursty arrivals had shown no gain |
+| Admitting connections every 4 ms | 693; 685 | Kept: the handshakes then go to a worker, and the loop takes 464 instead of 509 |
+| Every 10 ms instead | 824; 853 | No |
+| A second loop, which stayed unused | 649; 649 | One loop for two cores. In an overload the second had taken 0.25 cores, with 4.5 threads waiting for one |
+| Less inlining | 660; 720 | No |
+| Generational Shenandoah | 735; 802 | No |
+| Netty with `Unsafe`; its pooled allocator; ordinary object headers; no trimming and a larger initial heap | 745; 740. 690; 674. 699; 700. 691; 705 | No: within the noise |
+
+A small response is now written at once, without the accounting for unsent bytes. Delayed acknowledgements are restored only after a slow exchange, and connections inherit `SO_KEEPALIVE`. These were not timed by themselves.
+
+A visit takes **610 to 800 µs, by host, which misses the target of 600**. The profile stays flat: the handshake's first flight is 175 µs, nearly all of it P-256 arithmetic, and sending responses 80. The client's Finished with the session ticket
+takes about 30, which is as much as a resumption saves. Parsing and writing JSON are 30 together.
+
+| Packets of a visit, at its gateway | Estimated |
+| --- | --- |
+| Handshake, requests, responses and the reset | 11.4 |
+| The client's delayed acknowledgement, while it waits to pay | 1 |
+| Streams, with keep-alives after 35 s of silence instead of every 20 s | About 2 |
+| Other nodes | About 1.9 |
+| The gateway's delayed acknowledgements | 0.1 while payments take under 40 ms, and up to 3 |
+| **Measured** | 16.4 to 19, against 22 |
+
+## The warm-up
+
+It had fetched `/v1/time` and converted samples for 5 s, so routes, calls and streams were compiled under the first load. It now sends whole visits to a private gateway in the same process, whose peers answer with samples.
+In the first 10 s of 400 visits a second on one core, a visit took 2,540 µs with the compiler after no warm-up, and 1,170 after one of 60 s; one run each. The compiler was not idle by then, so the warm-up ends after 30 s.
+It stops when clients come, so it does nothing for a restart at the peak.

@@ -49,6 +49,43 @@ The saturation swung between 65 and 93%. Whether the pacer undershoots, or two l
 
 With one loop instead of two, the same run had a p99 of 70 ms, but only 380 to 1,250 responses a second. The load average had risen to 126, so the two runs cannot be compared, and the default stays at two.
 
-## The question for separate machines
+## On separate machines
 
-Does admitting the newest connection first, paced by the measured queueing delay, end the lasting overload, and what do batched handshakes, one loop and the polling each gain? Loopback has neither the cost of a packet nor a queue in the path.
+The question was what keeps an overload alive, which loopback cannot show: it has neither the cost of a packet nor a queue in the path. These runs had a third of the full size: ten gateways on five machines of 4 cores, 9,375 visits a second
+and 125,000 streams. A user-space tunnel carries each machine's packets, up to about 110,000 a second. Each row is one run, on different hosts.
+
+**The design above stayed overloaded.** A full accept queue of 1,024 is a wait of a second for every visit. So each one hedged (118,000 hedges for 98,000 visits at one generator), each generator retransmitted 10,000 packets a second, and
+a gateway machine carried 79,000. The goodput just matched the offered rate, so the backlog never shrank.
+
+`AdmissionQueue` now accepts at once, and admits the newest connection first. An admitted client has then not waited, and only the excess pays for an overload.
+
+| Admission | From a cold start at the full rate | 33,000 a second, about 2.7 times the capacity | Every node restarts |
+| --- | --- | --- | --- |
+| In the kernel's order, with a budget of resets | Never recovered; p50 2.5 s | Not run | Not run |
+| Newest first, up to 4,096 waiting, also paced by the queueing delay (cf1b93ca) | Recovered in 27 s. Another run, and one at full size, did not | 2,900 a second, falling to 600. Not normal 15 s later | 1,300 a second after 85 s |
+| **Newest first, 64 waiting while it paces, at most 24 resets a round; clients back off to 8 s after a reset** | Recovered in 8 s | 6,800 a second. Admitted payments' p99 877 ms against 111. The median was normal 8 s after the end | The streams were back within about 50 s, and 7,200 a second became final after 80 s |
+
+The capacity of about 12,000 a second is the highest rate seen while a backlog drained. **The targets of 90%, twice the p99, 5 s and 20 s are all missed.**
+
+### Pacing by the queueing delay failed
+
+The signal was the least round trip to any leader in 100 ms, without the time in the zone and the leader's distance. It lowered the utilization at which a gateway paces. Counting a delay as saturation oscillated in a model, with queues of 0.2 to 1.3 s.
+A controller with a derivative term held 97 to 100% of the capacity there, with a median queue of 15 ms.
+
+The model lacked the refused clients. On real machines they caused the delay: a gateway machine reset 7,200 connections a second, and admitted its minimum. Each visit that it refused came back, so refusing more raised the delay.
+In another run a slow leader's long iterations throttled gateways that had 1.5 idle cores. On these machines a loop is full before the tunnel is, unless clients retry. The controller was deleted, and the round trip remains as a metric.
+
+### What stands in the way
+
+A refused visit costs almost as many packets as a served one. It opens about three connections in its first 2.5 s, by hedges or retries, and each takes four or five packets and 58 µs of the loop. At 33,000 a second the accept queues still overflowed,
+44,000 times a second on each machine, which carried 132,000 packets a second. The generators had 0.4 idle cores of 6, so they may have limited that run too.
+
+| Option | Assessment |
+| --- | --- |
+| Drop a share of the SYNs with a socket filter | One packet an attempt, and no work for the loop. Not built: Linux 7.3 refuses `SO_ATTACH_FILTER` on a TCP socket to an unprivileged process, and the service has no capabilities |
+| No immediate retry after a reset | A third fewer attempts. Not built: that retry is how a visit leaves one slow gateway |
+| Reset on another thread, without creating a channel | Not built. It would free the loop, but not the tunnel |
+| A load balancer that limits new connections | The remedy for a deployment whose link is this weak |
+
+After a restart, a gateway listened again after 9 s, and its compiler was still busy 40 s later. In the second row's run, clients backed off to only 2 to 4 s. Each also read the ledger's head every 3 s, since its first connections
+had been refused; a reset now ends that.
