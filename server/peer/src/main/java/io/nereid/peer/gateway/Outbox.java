@@ -1,29 +1,27 @@
 package io.nereid.peer.gateway;
 
-import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Collects the items for each peer into one frame. An urgent item leaves after the loop's current
- * tasks, with all that wait for its peer. A packet costs more than the work of a call, so under
- * load a peer's frames are {@link #MIN_SPACING} apart, and other items wait for an urgent one or
- * for {@link #MAX_WAIT} (journal/gateway-calls.md). Owned by the event loop.
+ * tasks, with all that wait for its peer. Under load the others wait for that, or for {@link
+ * #MAX_WAIT}, since a packet costs more than the work of a read (journal/gateway-calls.md). Owned
+ * by the event loop.
  */
 public final class Outbox<T> {
   static final Duration MAX_WAIT = Duration.ofMillis(10);
-  static final Duration MIN_SPACING = Duration.ofMillis(2);
 
   /** Frames that are due within this time share a wake-up. */
-  private static final Duration TIMER_SLACK = Duration.ofNanos(250_000);
+  private static final Duration TIMER_SLACK = Duration.ofMillis(1);
 
   /** Below this rate, waiting would add latency and save little. */
   static final int MIN_ITEMS_PER_WAIT = 5;
@@ -38,13 +36,12 @@ public final class Outbox<T> {
   private final EventLoop loop;
   private final BiConsumer<NodeId, List<T>> sender;
 
-  private final Map<NodeId, Frame> frames = new LinkedHashMap<>();
-  private final Map<NodeId, Long> sendTimes = new HashMap<>();
+  /** Oldest first. */
+  private final SequencedMap<NodeId, Frame> frames = new LinkedHashMap<>();
 
   private List<Runnable> producers = new ArrayList<>();
   private boolean isFlushScheduled;
-  private @Nullable Cancellable timer;
-  private long timerTime;
+  private boolean isTimerScheduled;
   private long windowStartTime;
   private long windowItemCount;
   private boolean isBusy;
@@ -57,29 +54,20 @@ public final class Outbox<T> {
 
   /** Queues {@code item}, whose variable parts have about {@code byteCount} bytes. */
   public void add(NodeId peer, T item, int byteCount, boolean isUrgent) {
-    long now = loop.nanoTime();
-    countItem(now);
-    Frame frame = frames.get(peer);
-    if (frame == null || frame.byteCount + byteCount > MAX_FRAME_BYTES) {
-      if (frame != null) {
-        sender.accept(peer, frame.items);
-      }
-      frame = new Frame(now + MAX_WAIT.toNanos());
-      frames.put(peer, frame);
+    countItem();
+    Frame frame = frames.computeIfAbsent(peer, _ -> new Frame());
+    if (frame.byteCount + byteCount > MAX_FRAME_BYTES && !frame.items.isEmpty()) {
+      sender.accept(peer, frame.items);
+      frame = new Frame();
+      frames.putLast(peer, frame);
     }
     frame.items.add(item);
     frame.byteCount += byteCount + ITEM_OVERHEAD_BYTES;
-    if (!isBusy) {
-      frame.dueTime = now;
-    } else if (isUrgent) {
-      Long sendTime = sendTimes.get(peer);
-      long spacedTime = sendTime == null ? now : sendTime + MIN_SPACING.toNanos();
-      frame.dueTime += Math.min(0, spacedTime - frame.dueTime);
-    }
-    if (frame.dueTime - now <= TIMER_SLACK.toNanos()) {
+    if (isUrgent || !isBusy) {
+      frame.isUrgent = true;
       scheduleFlush();
     } else {
-      scheduleTimer(frame.dueTime);
+      scheduleTimer();
     }
   }
 
@@ -96,8 +84,8 @@ public final class Outbox<T> {
     return frame == null ? 0 : frame.byteCount;
   }
 
-  private void countItem(long now) {
-    long elapsedNanos = now - windowStartTime;
+  private void countItem() {
+    long elapsedNanos = loop.nanoTime() - windowStartTime;
     if (elapsedNanos >= RATE_WINDOW.toNanos()) {
       isBusy = windowItemCount * MAX_WAIT.toNanos() >= MIN_ITEMS_PER_WAIT * elapsedNanos;
       windowStartTime += elapsedNanos;
@@ -109,44 +97,41 @@ public final class Outbox<T> {
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      loop.execute(this::flush);
+      loop.execute(this::flushUrgentFrames);
     }
   }
 
-  private void flush() {
+  private void flushUrgentFrames() {
     while (!producers.isEmpty()) {
       List<Runnable> current = producers;
       producers = new ArrayList<>();
       current.forEach(Runnable::run);
     }
     isFlushScheduled = false;
-    sendDueFrames();
+    sendFrames(frame -> frame.isUrgent);
   }
 
-  private void scheduleTimer(long dueTime) {
-    if (timer == null || timerTime - dueTime > TIMER_SLACK.toNanos()) {
-      if (timer != null) {
-        timer.cancel();
-      }
-      timerTime = dueTime;
-      timer =
-          loop.schedule(Duration.ofNanos(Math.max(0, dueTime - loop.nanoTime())), this::onTimer);
+  private void scheduleTimer() {
+    if (!isTimerScheduled && !frames.isEmpty()) {
+      isTimerScheduled = true;
+      long delayNanos = frames.firstEntry().getValue().dueTime - loop.nanoTime();
+      loop.schedule(Duration.ofNanos(Math.max(0, delayNanos)), this::flushDueFrames);
     }
   }
 
-  private void onTimer() {
-    timer = null;
-    sendDueFrames();
-    frames.values().forEach(frame -> scheduleTimer(frame.dueTime));
+  /** A common tick would send each frame after half the time, and so a third more of them. */
+  private void flushDueFrames() {
+    long endTime = loop.nanoTime() + TIMER_SLACK.toNanos();
+    sendFrames(frame -> frame.dueTime - endTime <= 0);
+    isTimerScheduled = false;
+    scheduleTimer();
   }
 
-  private void sendDueFrames() {
-    long now = loop.nanoTime();
+  private void sendFrames(Predicate<Frame> isDue) {
     for (var entries = frames.entrySet().iterator(); entries.hasNext(); ) {
       Map.Entry<NodeId, Frame> entry = entries.next();
-      if (entry.getValue().dueTime - now <= TIMER_SLACK.toNanos()) {
+      if (isDue.test(entry.getValue())) {
         sender.accept(entry.getKey(), entry.getValue().items);
-        sendTimes.put(entry.getKey(), now);
         entries.remove();
       }
     }
@@ -154,13 +139,8 @@ public final class Outbox<T> {
 
   private final class Frame {
     final List<T> items = new ArrayList<>();
+    final long dueTime = loop.nanoTime() + MAX_WAIT.toNanos();
     long byteCount;
-
-    /** A tick for all frames would send each after half the time, and so a third more of them. */
-    long dueTime;
-
-    Frame(long dueTime) {
-      this.dueTime = dueTime;
-    }
+    boolean isUrgent;
   }
 }

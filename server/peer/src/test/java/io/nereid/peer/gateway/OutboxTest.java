@@ -51,23 +51,6 @@ class OutboxTest {
   }
 
   @Test
-  void underLoadAPaymentWaitsOnlyIfItsPeerHasJustHadAFrame() {
-    addLoad();
-    outbox.add(FIRST, "first", 0, true);
-    simulation.runFor(INSTANT.dividedBy(2));
-    outbox.add(FIRST, "second", 0, true);
-    outbox.add(SECOND, "other", 0, true);
-    simulation.runFor(INSTANT.dividedBy(2));
-    outbox.add(FIRST, "third", 0, true);
-    assertThat(frames)
-        .containsExactly(new Frame(FIRST, List.of("first")), new Frame(SECOND, List.of("other")));
-
-    simulation.runFor(Outbox.MIN_SPACING.minus(INSTANT.dividedBy(2)));
-
-    assertThat(frames).hasSize(3).endsWith(new Frame(FIRST, List.of("second", "third")));
-  }
-
-  @Test
   void eachFrameHasItsOwnDeadline() {
     addLoad();
     outbox.add(FIRST, "early", 0, false);
