@@ -52,6 +52,6 @@ At full size, about 8,000 of a zone server's 11,000 packets a second were on its
 | A deadline of 10 ms for each frame, instead of a common tick | Calculated: 137 instead of 180 frames a second on a link. Not measured by itself |
 | No wait for reads, alternating every 10 s at a third of the full size | 1.6 instead of 1.0 messages a visit, 1.4 more packets and 15 µs more at the gateway. A payment's round trip rose from 12 to 17 ms. So the wait pays |
 | A client starts at a gateway in the share of its zone's group | About 40 busy links instead of 288 thin ones at full size. At a third, a gateway still sent 0.6 to 1.0 messages a visit, since each payment left at once |
-| A busy link's frames are 2 ms apart | SPACING |
+| A busy link's frames are 2 ms apart, in the commit "Space a busy link's frames by 2 ms" | Reverted. Alternating in one run, zone servers had 6,100 to 7,100 packets a second instead of 6,500 to 7,400. The gateways were overloaded then, and batched by themselves, so it deserves another run |
 
 The shares assume that zones have about equally many clients. Otherwise a busy group's gateways fill first, and reset their excess, which goes to any other. Clients of one public name, and the TypeScript SDK, still spread over all gateways.

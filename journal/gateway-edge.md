@@ -91,6 +91,11 @@ takes about 30, which is as much as a resumption saves. Parsing and writing JSON
 | The gateway's delayed acknowledgements | 0.1 while payments take under 40 ms, and up to 3 |
 | **Measured** | 16.4 to 19, against 22 |
 
+## A stream at 20,000 credits a second
+
+Batching clients paid one merchant at that rate, with a p99 of 110 ms at the payers. In two runs the merchant's new JVM fell behind within seconds, turned to pages, and lagged by up to 17 s. It verified 6,000 to 19,000 credits a second at first, and 24,000 to 41,000 later.
+Its loop was up to 60% busy. Whether its compiler, the pages or the gateway limited it was not separated, and a warm merchant was not measured.
+
 ## The warm-up
 
 It had fetched `/v1/time` and converted samples for 5 s, so routes, calls and streams were compiled under the first load. It now sends whole visits to a private gateway in the same process, whose peers answer with samples.

@@ -63,9 +63,23 @@ a gateway machine carried 79,000. The goodput just matched the offered rate, so 
 | --- | --- | --- | --- |
 | In the kernel's order, with a budget of resets | Never recovered; p50 2.5 s | Not run | Not run |
 | Newest first, up to 4,096 waiting, also paced by the queueing delay (cf1b93ca) | Recovered in 27 s. Another run, and one at full size, did not | 2,900 a second, falling to 600. Not normal 15 s later | 1,300 a second after 85 s |
-| **Newest first, 64 waiting while it paces, at most 24 resets a round; clients back off to 8 s after a reset** | Recovered in 8 s | 6,800 a second. Admitted payments' p99 877 ms against 111. The median was normal 8 s after the end | The streams were back within about 50 s, and 7,200 a second became final after 80 s |
+| Newest first, 64 waiting while it paces, at most 24 resets every 4 ms; clients back off to 8 s after a reset | Recovered in 8 s | 6,800 a second. Admitted payments' p99 877 ms against 111. The median was normal 8 s after the end | The streams were back within about 50 s, and 7,200 a second became final after 80 s |
 
 The capacity of about 12,000 a second is the highest rate seen while a backlog drained. **The targets of 90%, twice the p99, 5 s and 20 s are all missed.**
+
+### A limit on resets failed too
+
+It was meant to keep refusals from filling the loop. A further run had slower hosts, one of them several times slower, and alternated the limit every 20 s. **It did not recover from its cold start**: 58% became final.
+Its surge of 24,000 a second showed why, on the four better machines:
+
+| Resets every 4 ms | Payments a second at one gateway | Resets a second | Overflows of a machine's accept queues a second | Retransmissions a payment |
+| --- | --- | --- | --- | --- |
+| 3 | 300 to 560 | 300 | 46,000 | 2.8 to 6.6 |
+| 24 | 220 to 530 | 2,800 | 25,000 to 36,000 | 1.9 to 12.9 |
+| **No limit** | 650 to 900 | 5,600 | 0 | Under 0.1 |
+
+Any connection that waits in the kernel brings back the hedges and retransmissions, so the limit was deleted. The slow machine served only 110 a second without it, and 170 with it. **No whole run has measured the final design.**
+On those hosts, 5,000 cold pages a second beside the usual load lowered the goodput to 77%, and raised the admitted payments' p99 from 128 to 247 ms. The pages' own connections take the handshakes that payers need.
 
 ### Pacing by the queueing delay failed
 

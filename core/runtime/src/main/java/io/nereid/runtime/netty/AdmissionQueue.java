@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A listener, and its connections that wait for their handshake. It accepts connections at once,
@@ -16,19 +15,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class AdmissionQueue {
   /** Handshakes that run together share a worker's wake-up and its caches. */
-  static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
 
   /**
    * These may wait although the server is full, since it can evict idle connections for them. In a
    * surge, a queue of this length resets a connection before its client hedges.
    */
   static final int MIN_WAITING_COUNT = AcceptLimit.MAX_ACCEPTS_PER_ITERATION;
-
-  /**
-   * About a third of the loop's time. More connections stay in the kernel, or refusing them would
-   * leave no time to serve any.
-   */
-  static final int MAX_RESETS_PER_ROUND = 24;
 
   /** The SDKs have given up by then. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
@@ -59,10 +52,9 @@ final class AdmissionQueue {
   /** Oldest first. */
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
-  private @Nullable Channel pausedListener;
   private boolean isBatching;
   private boolean isShedding;
-  private int roundResetCount;
+
   private boolean isRoundScheduled;
   private long admissionTime;
   private long resetCount;
@@ -102,13 +94,7 @@ final class AdmissionQueue {
   private void add(Channel channel) {
     waiters.addLast(new Waiter(channel, loop.nanoTime()));
     // Two at a time, so that a long queue shrinks to a new limit.
-    int excessCount = Math.min(2, countExcess(isShedding ? 0 : server.countFreeConnections()));
-    resetOldest(excessCount);
-    roundResetCount += excessCount;
-    if (roundResetCount >= MAX_RESETS_PER_ROUND) {
-      pausedListener = channel.parent();
-      pausedListener.config().setAutoRead(false);
-    }
+    resetOldest(Math.min(2, countExcess(isShedding ? 0 : server.countFreeConnections())));
     if (isBatching) {
       scheduleRound();
     } else if (!isRoundScheduled) {
@@ -155,18 +141,9 @@ final class AdmissionQueue {
           ROUND_INTERVAL,
           () -> {
             isRoundScheduled = false;
-            resumeAccepting();
             admitNewest();
           });
     }
-  }
-
-  private void resumeAccepting() {
-    roundResetCount = 0;
-    if (pausedListener != null && pausedListener.isOpen()) {
-      pausedListener.config().setAutoRead(true);
-    }
-    pausedListener = null;
   }
 
   private void resetOldest(int count) {

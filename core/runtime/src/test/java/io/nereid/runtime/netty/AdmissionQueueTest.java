@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -30,7 +29,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
   private final Channel listener = queue.listen(NettyFixture.ANY_PORT, 1_024);
   private final BlockingQueue<Integer> admittedPorts = new LinkedBlockingQueue<>();
   private final List<Socket> clients = new ArrayList<>();
-  private volatile long connectEndTime;
+
   private volatile boolean isBacklogged = true;
   private volatile int freeConnectionCount = Integer.MAX_VALUE;
 
@@ -73,7 +72,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
   }
 
   @Test
-  void whileSheddingKeepsAShortQueueAndLimitsTheRateOfResets() throws Exception {
+  void whileSheddingKeepsAShortQueue() throws Exception {
     loop.runAndWait(() -> queue.setShedding(true));
     connectTogether(800);
 
@@ -84,9 +83,6 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
 
     assertThat(loop.call(queue::countWaiting))
         .isLessThanOrEqualTo(AdmissionQueue.MIN_WAITING_COUNT);
-    long roundCount = loop.call(queue::countResets) / AdmissionQueue.MAX_RESETS_PER_ROUND;
-    assertThat(Duration.ofNanos(System.nanoTime() - connectEndTime))
-        .isGreaterThan(AdmissionQueue.ROUND_INTERVAL.multipliedBy(roundCount / 2));
   }
 
   @Test
@@ -142,7 +138,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
               clients.add(new Socket());
               clients.getLast().connect(listener.localAddress());
             }
-            connectEndTime = System.nanoTime();
+
           } catch (IOException e) {
             throw new AssertionError(e);
           }
