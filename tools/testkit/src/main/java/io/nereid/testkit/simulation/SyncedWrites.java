@@ -15,10 +15,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * Everything that the servers' disks have made durable. A search for a signature in it relies on no
- * acknowledgement, and on no storage format but Zstandard frames.
+ * acknowledgement, and on no storage format but Zstandard frames and the watchtowers' encoding of
+ * runs of zeros.
  */
 final class SyncedWrites {
   static final int QUORUM = 2;
@@ -37,23 +39,29 @@ final class SyncedWrites {
 
   /** Returns how many of {@code group}, up to a quorum, have synced {@code signature}. */
   int countCopies(List<Host> group, Signature signature) {
-    return countCopies(group, signature.toBytes());
+    // A watchtower's log rewrites consecutive zeros, so one write must have all the other parts.
+    List<String> parts = List.of(decodeLatin1(signature.toBytes()).split("\0{2,}", -1));
+    return countCopies(group, write -> parts.stream().allMatch(write::contains));
   }
 
   int countCopies(List<Host> group, byte[] content) {
+    String pattern = decodeLatin1(content);
+    return countCopies(group, write -> write.contains(pattern));
+  }
+
+  private int countCopies(List<Host> group, Predicate<String> isCopy) {
     // The newest writes come first, on all disks in turn, so a disk without a copy costs little.
     Deque<Iterator<String>> disks = new ArrayDeque<>();
     for (Host host : group) {
       disks.add(Objects.requireNonNull(writesByHost.get(host)).reversed().iterator());
     }
-    String pattern = decodeLatin1(content);
     int copyCount = 0;
     while (copyCount < QUORUM && !disks.isEmpty()) {
       Iterator<String> writes = disks.remove();
       if (!writes.hasNext()) {
         continue;
       }
-      if (writes.next().contains(pattern)) {
+      if (isCopy.test(writes.next())) {
         copyCount++;
       } else {
         disks.add(writes);
