@@ -96,7 +96,7 @@ On a third of the full size, a block took this long from its arrival until it wa
 | --- | --- | --- | --- | --- | --- | --- |
 | Mean before the change, ms | 2.2 | 2.7 | 3.0 | 5.2 | 16.2 | 14.2 |
 
-So the time follows the cost of a wake-up. A block needed five: the sync thread, three interrupts (data, inode, flush) and the loop. A sync of up to 256 KiB now runs on the loop, while the mean sync takes under 10 ms.
+So the time follows the cost of a wake-up. A block needed five: the sync thread, three interrupts (data, inode, flush) and the loop. In commit 56086cc7, a sync of up to 256 KiB ran on the loop while the mean sync took under 10 ms.
 One run switched between both ways every 1.5 s, so both had the same hosts. These are the leaders' release stages:
 
 | Leader's host | Under 5 ms, on the loop | On a thread | Mean on the loop, ms | On a thread |
@@ -107,7 +107,8 @@ One run switched between both ways every 1.5 s, so both had the same hosts. Thes
 
 The fast releases gain, and the mean of all did not move: 14.0 against 13.8 ms. In that run the acceptors took 1.5 and 2.4 ms on the two quiet hosts and 6.3 on the third, and a bare round trip 2.5 to 3 ms.
 **The acceptor is about a seventh of the release, and its limit is 0.5 ms.** The rest is between it and the leader's loop.
-The price is that a hung disk now stops the acceptor's heartbeats too, and so halts the node after 90 s. History also wakes the acceptor after an update only if the next one is waiting.
+**The sync on the loop was removed again.** When a disk stalls, it blocks the acceptor, which must confirm a stalled zone's head within 150 ms for [the audit](../docs/audit.md#the-cut). Four scenarios on an overloaded machine and disk
+then reported unproved zones. That this caused them was not shown, but the mean had gained nothing. Two changes stay: the blocks of one frame share a sync, and history wakes the acceptor after an update only if the next one is waiting.
 
 | Not done | Why |
 | --- | --- |
@@ -117,7 +118,7 @@ The price is that a hung disk now stops the acceptor's heartbeats too, and so ha
 
 ### CPU on separate machines
 
-The three watchtowers took about 260 µs a payment before these changes and [the packed files](block-log.md), and 263 after them by the benchmark's count, in single runs on different hosts. **The target of 120 is missed.** The profile before them, in percent:
+The three watchtowers took about 260 µs a payment before those changes and [the packed files](block-log.md), and 263 after them by the benchmark's count, in single runs on different hosts. **The target of 120 is missed.** The profile before them, in percent:
 
 | Part | Share | Why it stays |
 | --- | --- | --- |

@@ -203,7 +203,7 @@ final class HostedNode {
     // History's pools inherit this priority, so on a saturated machine they all yield to the
     // acceptor.
     loop.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
-    return new AcceptorEnvironment(acceptorLoop, network.openLane(acceptorLoop), loop, true);
+    return new AcceptorEnvironment(acceptorLoop, network.openLane(acceptorLoop), loop);
   }
 
   void schedule(Duration delay, Runnable task) {

@@ -266,8 +266,7 @@ public final class SimulatedCluster {
                       new AcceptorEnvironment(
                           env.loop(),
                           env.network(),
-                          simulation.getHost(node.name()).createDelayedExecutor(),
-                          false),
+                          simulation.getHost(node.name()).createDelayedExecutor()),
                       genesis,
                       installed,
                       storeOptions,

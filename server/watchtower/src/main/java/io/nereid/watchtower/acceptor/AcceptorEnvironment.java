@@ -9,7 +9,5 @@ import java.util.concurrent.Executor;
  * neither.
  *
  * @param historyExecutor runs a task on history's loop, after any delay
- * @param maySyncOnLoop false in a simulation, whose disk takes time only in a blocking call
  */
-public record AcceptorEnvironment(
-    EventLoop loop, Network network, Executor historyExecutor, boolean maySyncOnLoop) {}
+public record AcceptorEnvironment(EventLoop loop, Network network, Executor historyExecutor) {}

@@ -44,7 +44,7 @@ public final class BlockAcceptor {
       int keyGeneration) {
     this.loop = environment.loop();
     this.feed = new HistoryFeed(loop, environment.historyExecutor(), history, this::createState);
-    this.log = new BlockLog(recordLog, chains, feed, environment);
+    this.log = new BlockLog(recordLog, chains, feed, loop);
     Network network = environment.network();
     this.zones =
         new AcceptorZones(

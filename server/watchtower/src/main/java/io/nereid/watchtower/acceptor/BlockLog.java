@@ -9,7 +9,6 @@ import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -50,16 +49,8 @@ public final class BlockLog {
     long bytesSinceBooks;
   }
 
-  /** Above this, the loop verifies the next blocks while another thread syncs. */
-  private static final long MAX_LOOP_SYNC_BYTES = 256 << 10;
-
-  /** A slower disk would delay the answers to probes by more than the wake-ups that it saves. */
-  private static final long MAX_LOOP_SYNC_NANOS = Duration.ofMillis(10).toNanos();
-
-  private static final int SYNC_SMOOTHING_DIVISOR = 16;
-
   private final EventLoop loop;
-  private final boolean maySyncOnLoop;
+
   private final RecordLog log;
   private final Map<Integer, ZoneRecords> zoneRecords = new HashMap<>();
   private final Map<Integer, ZoneChain> chains = new TreeMap<>();
@@ -70,16 +61,9 @@ public final class BlockLog {
 
   private boolean isIndexFull;
   private List<Runnable> flushCallbacks = new ArrayList<>();
-  private int runningFlushCount;
-  private long meanSyncNanos;
 
-  BlockLog(
-      RecordLog log,
-      Collection<ZoneChain> replayedChains,
-      HistoryFeed feed,
-      AcceptorEnvironment environment) {
-    this.loop = environment.loop();
-    this.maySyncOnLoop = environment.maySyncOnLoop();
+  BlockLog(RecordLog log, Collection<ZoneChain> replayedChains, HistoryFeed feed, EventLoop loop) {
+    this.loop = loop;
     this.log = log;
     this.feed = feed;
     for (ZoneChain chain : replayedChains) {
@@ -156,24 +140,10 @@ public final class BlockLog {
     flushCallbacks.add(callback);
   }
 
-  /** A small sync blocks the loop, which saves two thread wake-ups (journal/acceptor.md). */
   private void startFlush() {
     List<Runnable> callbacks = flushCallbacks;
     flushCallbacks = new ArrayList<>();
-    long startNanos = loop.nanoTime();
-    if (maySyncOnLoop
-        && runningFlushCount == 0
-        && meanSyncNanos <= MAX_LOOP_SYNC_NANOS
-        && log.getUnsyncedBytes() <= MAX_LOOP_SYNC_BYTES) {
-      log.sync();
-    }
-    runningFlushCount++;
-    log.flush(
-        () -> {
-          runningFlushCount--;
-          meanSyncNanos += (loop.nanoTime() - startNanos - meanSyncNanos) / SYNC_SMOOTHING_DIVISOR;
-          callbacks.forEach(Runnable::run);
-        });
+    log.flush(() -> callbacks.forEach(Runnable::run));
   }
 
   /** Releases the oldest unreleased block of {@code chain}. */

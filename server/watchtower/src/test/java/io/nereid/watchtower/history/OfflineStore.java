@@ -53,7 +53,7 @@ final class OfflineStore implements History {
             (log, replayed) -> {
               chains.addAll(replayed);
               return new BlockAcceptor(
-                  new AcceptorEnvironment(loop, network, loop, false),
+                  new AcceptorEnvironment(loop, network, loop),
                   this,
                   new PrometheusMetrics(),
                   topology,

@@ -313,7 +313,7 @@ final class StoreBenchmark {
 
   private AcceptorEnvironment createAcceptorEnvironment(NodeId node) {
     NettyEventLoop loop = startLoop(node + "-acceptor");
-    return new AcceptorEnvironment(loop, createNetwork(node, loop), getLoop(node), true);
+    return new AcceptorEnvironment(loop, createNetwork(node, loop), getLoop(node));
   }
 
   private static NettyEventLoop startLoop(String name) {

@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults under load: released blocks are never lost, and every watchtower catches up. */
 class StoreFaultTest {
@@ -38,13 +37,7 @@ class StoreFaultTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void releasedBlocksSurviveFaults(long seed) {
-    new Scenario(seed, false).run();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void releasedBlocksSurviveFaultsWithSyncsOnTheLoop(long seed) {
-    new Scenario(seed, true).run();
+    new Scenario(seed).run();
   }
 
   private static final class Scenario {
@@ -57,12 +50,9 @@ class StoreFaultTest {
     /** The only watchtower that may lack what it acknowledged. */
     private int faultyDiskIndex;
 
-    Scenario(long seed, boolean syncsOnLoop) {
+    Scenario(long seed) {
       fixture = new StoreFixture(seed);
-      if (syncsOnLoop) {
-        fixture.syncsOnLoop = true;
-        fixture.watchtowers.forEach(Host::restart);
-      }
+
       simulation = fixture.simulation;
       random = simulation.getRandom();
       fixture.zones.forEach(zone -> leaders.add(fixture.new Leader(zone, 0, 0)));

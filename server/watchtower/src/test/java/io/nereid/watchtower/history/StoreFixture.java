@@ -52,9 +52,6 @@ final class StoreFixture {
   static final StoreOptions UNTRIMMED_OPTIONS =
       new StoreOptions(48, 64 << 10, 96 << 10, 32 << 10, 1_000, 64 << 10);
 
-  /** Takes effect at a watchtower's next start. */
-  boolean syncsOnLoop;
-
   /** One leadership. */
   final class Leader {
     final ScriptedZone zone;
@@ -206,8 +203,7 @@ final class StoreFixture {
                 new AcceptorEnvironment(
                     environment.loop(),
                     environment.network(),
-                    simulation.getHost(node).createDelayedExecutor(),
-                    syncsOnLoop),
+                    simulation.getHost(node).createDelayedExecutor()),
                 genesis,
                 topologies.getOrDefault(node, topology),
                 ledger,
