@@ -110,8 +110,7 @@ class LedgerCopiesOperationTest {
     added.crash();
     assertThatThrownBy(() -> restart.planRestarts(List.of("ledger")))
         .hasMessageContainingAll("ledger was not stopped", "ledger-2", "has not fetched");
-    added.start();
-    operator.restartProcess("ledger-2");
+    operator.startNode(added.getNodeId());
     simulation.runFor(Duration.ofSeconds(2));
     restart.restartProcesses(List.of("ledger"), operator::restartProcess, TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
