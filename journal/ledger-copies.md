@@ -31,20 +31,24 @@ signed block 1 again. So only the installed file makes it a member, which costs 
 
 | Guess | What happened | Change |
 | --- | --- | --- |
-| The zones' election rules suit the ledger | In a mass exit of 100,000 channels on four shared cores, the leader changed four times without a fault: twice by the 400 ms timeout, and twice by the handover from a slow server, whose load followed it. Each lost the queue | A timeout of 3 s, and no handover for slowness. |
+| The zones' election rules suit the ledger | In a mass exit of 100,000 channels on four shared cores, the leader changed four times without a fault: twice by the 400 ms timeout, and twice by the handover from a slow server, whose load followed it. Each lost the queue | A timeout of 3 s, and no handover for slowness. One more such run had no needless election |
 | A damaged block only needs the operator | In seed 1834 the leader answered 503 for a block that both followers held, and they forwarded to it. The log's check `data_damaged` had also replaced the chain's, so `status` would have passed | A leader that fails a check hands over, and the log's metrics have a label |
 | The log's files show that a ledger has copies | A model-run tester restarted the ledger while one copy was down, and then went back to one process. The log had never started, so nothing refused that, but a copy had joined on the ledger's earlier answer, and later signed its heights again (`LedgerCopyFaultTest`) | A marker is synced before the first answer, and `operator restart` waits for both copies |
 | A node should subscribe at once to a new leader | Found by reading: while a deposed leader still announces itself, each subscription gets two answers, and each answer caused another subscription | Only the periodic renewal subscribes |
 
 ## Measurements
 
-Model-run, on four cores of a shared AMD EPYC at a machine load of 50 to 120, with all processes on one disk.
+Model-run, on four cores of a shared AMD EPYC at a machine load of 50 to 265, with all processes on one disk.
 
 | `chaos` | Fault | Next block after |
 | --- | --- | --- |
 | `ledger-failover`, 3,000 exits, blocks of 200 ms | The leader is killed, and its disk deleted | 0.6 and 0.7 s |
-| `ledger-failover`, 100,000 exits, blocks of 25 ms | The same | 0.4 and 0.2 s |
+| `ledger-failover`, 100,000 exits, blocks of 25 ms | The same | 0.4 and 0.2 s; after the change of the timeout, 0.2 and 0.6 s |
 | `lost-site`, blocks of 2 s, timeout of 400 ms | The leader is paused with its site | 2.5, 2.4 and 2.5 s |
+| `lost-site`, timeout of 3 s | The same | 5.3, 5.1 and 5.0 s |
+
+Every exit was paid exactly. In the large runs, 76,164 and 79,424 exits were in no block after the failover, and were filed again.
+Both `lost-site` runs missed their bounds on the payments' p99, and one zone of the second resumed after 1,048 ms.
 
 `GET /v1/accounts/KEY`, 500 in sequence on one connection, three runs after a warm-up, in ms:
 
@@ -61,7 +65,7 @@ The follower ran after the leader, in warmer JVMs. Between sites a read also wai
 
 Of 1,500 simulation seeds, half with copies, only 1834 failed.
 
-`exit-after-failover.py` passed with the real 38d83f2c, with and without a gateway.
+`exit-after-failover.py` passed with the real 38d83f2c, with and without a gateway. Without one, the wallet found the replaced copy at its new address.
 
 ## What remains
 

@@ -111,7 +111,7 @@ try:
     run_command(CURRENT, "operator", "replace", "ledger", "--peer-port=7410", "--http-port=7411", "--deployment", cluster)
     nodes["ledger"]["url"] = "http://127.0.0.1:7411"
     restart_copy("ledger")
-    run_wallet("carol", "create", "--cluster", cluster / "client.json")
+    run_wallet("carol", "create", "--cluster", cluster / "cluster.json")
     run_wallet("carol", "deposit", "1")
     check_exit("bob", 3_000)
 finally:
