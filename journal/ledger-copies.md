@@ -63,7 +63,7 @@ Both `lost-site` runs missed their bounds on the payments' p99, and one zone of 
 
 The follower ran after the leader, in warmer JVMs. Between sites a read also waits for one or two round trips, which was not measured. An idle network of two zones commits 4 entries a second.
 
-Of 1,500 simulation seeds, half with copies, only 1834 failed.
+About half of the simulation's seeds have copies. Of the first 1,500, only 1834 failed. After its fix 621 more passed, and of another 2,000 only 21490 failed, on `StoreThenRelease` for a zone's second block.
 
 `exit-after-failover.py` passed with the real 38d83f2c, with and without a gateway. Without one, the wallet found the replaced copy at its new address.
 
