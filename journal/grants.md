@@ -32,6 +32,15 @@ ledger's exit rules do not change. The options were compared by reasoning, not b
 | Devices sign at most 24 of a channel's 32 grants | The owner cannot end a hold, so a thief could block the replacement of the phone | |
 | A freeze stops withdrawals too | They are debits. The exit remains, so a freeze takes nothing | |
 
+## Splits
+
+| Decision | Reason | Rejected |
+| --- | --- | --- |
+| Members are ordinary submissions, which the leader collects after their verification | Gateways, the batch format and resubmissions stay as they are | A request type for a whole split, in every layer |
+| The state machine checks completeness itself | A leader may admit only a prefix, and then nothing is logged | Undoing a partial admission |
+| A `payment_limit` applies to the sum | Sixteen parts to one recipient would otherwise multiply it | |
+| Near the net debit cap, a split is refused where a transfer would wait | A member that waits for its predecessors' debits would wait forever | Deferring the split as a unit, which may be worth building if such refusals are seen |
+
 ## Cost
 
 A batch counts a submission by its signatures, so a round of grantees' transfers takes no longer to verify than one of owners'. Each party verifies a grant

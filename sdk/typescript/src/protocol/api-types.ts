@@ -26,6 +26,7 @@ export const ErrorCode = enumeration([
   'sequence_taken',
   'order_rejected',
   'not_enabled',
+  'incomplete_split',
 ]);
 export type ErrorCode = ValueOf<typeof ErrorCode>;
 

@@ -1,5 +1,6 @@
 package io.nereid.harness;
 
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
@@ -459,8 +460,7 @@ public final class SimulatedCluster {
 
   public ZoneOptions getZoneOptions(NodeId replica) {
     return upgradedNodes.contains(replica)
-        ? new ZoneOptions(
-            zoneOptions.snapshots(), zoneOptions.entriesPerUpload(), zoneOptions.maxChannels())
+        ? zoneOptions.withMaxRules(ExecutionRules.LATEST)
         : zoneOptions;
   }
 

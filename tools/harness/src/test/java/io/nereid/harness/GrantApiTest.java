@@ -1,5 +1,6 @@
 package io.nereid.harness;
 
+import io.nereid.protocol.channel.Split;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiError;
@@ -126,6 +127,9 @@ class GrantApiTest extends ZoneFixture {
             readError(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), phone)))
                 .code())
         .isEqualTo(ErrorCode.ORDER_REJECTED);
+    Split split = new Split("", List.of(new Split.Part(bob.address, 1), new Split.Part(carol.address, 1)));
+    assertThat(split.signMembers(alice.sign(bob, 1).terms(), alice.readView().totals(), simulation.getRandom(), terms -> SignedTransfer.sign(terms, alice.key)))
+        .allMatch(member -> getError(member) == ErrorCode.NOT_ENABLED);
     GrantRevocation forged =
         new GrantRevocation(
             GrantRevocation.sign(device.terms(), alice.key).terms(), device.grant().signature());

@@ -28,7 +28,9 @@ public enum ErrorCode {
   /** A grant, its revocation or a policy order was not logged, and changed nothing. */
   ORDER_REJECTED(422, false),
   /** The network has not enabled the request's form. */
-  NOT_ENABLED(403, false);
+  NOT_ENABLED(403, false),
+  /** The other transfers of a split did not arrive with this one, or do not match it. */
+  INCOMPLETE_SPLIT(409, false);
 
   private final int httpStatus;
   private final boolean outcomeKnown;

@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.crypto.Ed25519;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
@@ -66,6 +67,7 @@ final class Admission {
   private final ChannelLimit channelLimit;
   private final FairQueue fairQueue;
   private final OutflowShares outflowShares;
+  private final SplitCollector splits;
   private final RefusalShares refusalShares = new RefusalShares();
   private final Deque<Request> queue = new ArrayDeque<>();
 
@@ -77,6 +79,7 @@ final class Admission {
 
   private long releasedBlockTime;
   private int verifyingCount;
+  private int admittedSignatureCount;
   private int loggedCount;
   private long sheddingEndNanos;
   private volatile boolean isShedding;
@@ -117,6 +120,7 @@ final class Admission {
               request.startNanos = loop.nanoTime(); // Its wait is no sign of congestion.
               onReady.accept(request);
             });
+    this.splits = new SplitCollector(loop);
     this.limit = new DelayLimit(loop.nanoTime());
     this.sheddingEndNanos = loop.nanoTime();
     this.rejections =
@@ -126,6 +130,7 @@ final class Admission {
         TICK,
         () -> {
           expireHeld();
+          splits.removeExpired();
           fairQueue.drain();
           rejections.tick();
           updateShedding();
@@ -220,18 +225,16 @@ final class Admission {
 
     refusalShares.removeExpired(batchTime);
     List<Request> admitted = new ArrayList<>(verified.size());
-    int signatureCount = 0;
+    admittedSignatureCount = 0;
     for (Request first : verified) {
       Request request = first;
-      while (request != null && isAdmissible(request, batchTime)) {
-        admitted.add(request);
-        signatureCount += request.submission.transfer().countSignatures();
-        request.isProposed = true;
-        outflowShares.onProposed(request, batchTime);
-        proposedStates.add(request.terms().nextStateHash());
-        Held successor = held.isEmpty() ? null : held.remove(request.terms().nextStateHash());
+      while (request != null
+          && ((request.terms().split() == null || state.isSequenceTaken(request.terms()))
+              ? tryAdmit(request, batchTime, admitted)
+              : tryAdmitSplit(request, batchTime, maxCount, admitted))) {
+        Held successor = held.isEmpty() ? null : held.remove(admitted.getLast().terms().nextStateHash());
         request = successor == null ? null : successor.request;
-        if (request != null && signatureCount >= maxCount) {
+        if (request != null && admittedSignatureCount >= maxCount) {
           queue.addFirst(request);
           break;
         }
@@ -240,6 +243,35 @@ final class Admission {
     verifyingCount = 0;
     loggedCount += admitted.size();
     return admitted;
+  }
+
+  private boolean tryAdmit(Request request, long batchTime, List<Request> admitted) {
+    if (!isAdmissible(request, batchTime)) {
+      return false;
+    }
+    admitted.add(request);
+    admittedSignatureCount += request.submission.transfer().countSignatures();
+    request.isProposed = true;
+    outflowShares.onProposed(request, batchTime);
+    proposedStates.add(request.terms().nextStateHash());
+    return true;
+  }
+
+  /** The state machine skips the admitted members of a split if a later one is not admitted. */
+  private boolean tryAdmitSplit(Request request, long batchTime, int maxCount, List<Request> admitted) {
+    List<Request> members = splits.addMember(request);
+    if (admittedSignatureCount >= maxCount) {
+      members.reversed().forEach(queue::addFirst);
+      return false;
+    }
+    for (int index = 0; index < members.size(); index++) {
+      if (!tryAdmit(members.get(index), batchTime, admitted)) {
+        // The first may be held for its predecessor, and then completes the split again.
+        members.subList(index + 1, members.size()).forEach(splits::addMember);
+        return false;
+      }
+    }
+    return !members.isEmpty();
   }
 
   /** Returns the refusals that {@link #admit} has decided for one of its results. */
@@ -384,6 +416,10 @@ final class Admission {
               + terms.nextStateHash()
               + " is not the hash of the terms and the opening");
     }
-    return terms.findExtension() == null ? null : GrantGate.findError(submission.transfer());
+    return terms.findExtension() == null ? null : GrantGate.findError(submission.transfer(), acceptsSplits());
+  }
+
+  private boolean acceptsSplits() {
+    return context.options().acceptsSplits() && context.permissions().get().grantsEnabled() && state.getRules().isAtLeast(ExecutionRules.V4);
   }
 }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 record GrantGate(ZoneState state, ReleaseQueue releases) {
   /** Returns why no state could make the version 2 {@code transfer} valid. */
-  static @Nullable ApiError findError(SignedTransfer transfer) {
-    if (transfer.terms().split() != null || transfer.hasPayeeSigner()) {
+  static @Nullable ApiError findError(SignedTransfer transfer, boolean acceptsSplits) {
+    if ((transfer.terms().split() != null && !acceptsSplits) || transfer.hasPayeeSigner()) {
       return ApiError.of(
           ErrorCode.NOT_ENABLED,
           "this release signs no split, and no transfer under a mandate or a hold");

@@ -90,6 +90,7 @@ final class OutcomeSender implements Link.CreditListener {
           throw new IllegalStateException("an absent grant is logged: " + request.terms());
         }
       }
+      case Decision.Skipped.INCOMPLETE_SPLIT -> request.fail(SplitCollector.INCOMPLETE);
       case Decision.Skipped.REFUSAL_TABLE_FULL -> request.fail(Admission.OVERLOADED);
     }
   }

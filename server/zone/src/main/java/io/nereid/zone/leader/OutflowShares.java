@@ -111,6 +111,9 @@ final class OutflowShares {
     if (!mayAddOutflow(request, batchTime)) {
       return false;
     }
+    if (request.terms().split() != null) {
+      return !admitSplitMember(request, batchTime);
+    }
     if (isReserveLent) {
       Request displaced =
           deferred.size() < MAX_DEFERRED_REQUESTS
@@ -138,6 +141,19 @@ final class OutflowShares {
       waiters.add(new Waiter(request, proposalCount));
     } else {
       request.fail(Admission.OVERLOADED);
+    }
+    return true;
+  }
+
+  /** A member cannot wait apart from its split, so a wait for the reserve becomes a refusal. */
+  private boolean admitSplitMember(Request request, long batchTime) {
+    Verdict verdict = decide(request, batchTime);
+    if (verdict == Verdict.CONTESTED) {
+      request.fail(Admission.OVERLOADED);
+      return false;
+    }
+    if (isReserveLent || verdict == Verdict.UNDECIDED) {
+      request.refusal = RefusalReason.NET_DEBIT_CAP;
     }
     return true;
   }

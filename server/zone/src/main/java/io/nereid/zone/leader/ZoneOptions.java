@@ -15,13 +15,15 @@ import io.nereid.zone.state.ExecutionRules;
  * @param maxGrants the grants that the channels share, beyond two each
  * @param maxRules the newest rules that it offers to its peers. Older ones stand for an earlier
  *     release in the simulation
+ * @param acceptsSplits set only by tests, since no SDK signs a split
  */
 public record ZoneOptions(
     SnapshotPolicy snapshots,
     long entriesPerUpload,
     int maxChannels,
     int maxGrants,
-    ExecutionRules maxRules) {
+    ExecutionRules maxRules,
+    boolean acceptsSplits) {
   public static final int DEFAULT_MAX_GRANTS = 500_000;
 
   public static final ZoneOptions DEFAULT =
@@ -38,7 +40,7 @@ public record ZoneOptions(
 
   public ZoneOptions(
       SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
-    this(snapshots, entriesPerUpload, maxChannels, DEFAULT_MAX_GRANTS, maxRules);
+    this(snapshots, entriesPerUpload, maxChannels, DEFAULT_MAX_GRANTS, maxRules, false);
   }
 
   public ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
@@ -46,7 +48,15 @@ public record ZoneOptions(
   }
 
   public ZoneOptions withMaxGrants(int count) {
-    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, count, maxRules);
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, count, maxRules, acceptsSplits);
+  }
+
+  public ZoneOptions withMaxRules(ExecutionRules rules) {
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, maxGrants, rules, acceptsSplits);
+  }
+
+  public ZoneOptions withSplits() {
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, maxGrants, maxRules, true);
   }
 
   /** Returns the smallest heap limit that is safe with {@code maxChannels}. */

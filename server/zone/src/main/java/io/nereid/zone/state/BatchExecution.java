@@ -1,5 +1,8 @@
 package io.nereid.zone.state;
 
+import java.util.Arrays;
+import java.util.Objects;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
@@ -66,10 +69,38 @@ final class BatchExecution {
     List<Decision> decisions = new ArrayList<>(batch.submissions().size());
     @Nullable RefusalReason[] leaderRefusals = new RefusalReason[batch.submissions().size()];
     batch.refusals().forEach(refusal -> leaderRefusals[refusal.index()] = refusal.reason());
-    for (Submission submission : batch.submissions()) {
-      decisions.add(decide(submission, leaderRefusals[decisions.size()]));
+    while (decisions.size() < batch.submissions().size()) {
+      Submission submission = batch.submissions().get(decisions.size());
+      if (submission.terms().split() == null) {
+        decisions.add(decide(submission, List.of(), leaderRefusals[decisions.size()]));
+      } else {
+        decisions.addAll(decideSplit(decisions.size(), leaderRefusals));
+      }
     }
     return decisions;
+  }
+
+  /** Decides the whole split that starts at {@code start}, or skips the single member there. */
+  private List<Decision> decideSplit(int start, @Nullable RefusalReason[] leaderRefusals) {
+    Submission first = batch.submissions().get(start);
+    int end = Math.min(start + Objects.requireNonNull(first.terms().split()).count(), batch.submissions().size());
+    List<Submission> members = batch.submissions().subList(start, end);
+    if (!Split.isComplete(members.stream().map(Submission::terms).toList())) {
+      return List.of(skipMember(first, Decision.Skipped.INCOMPLETE_SPLIT));
+    }
+    RefusalReason leaderRefusal = Arrays.stream(leaderRefusals, start, end).filter(Objects::nonNull).findFirst().orElse(null);
+    List<Submission> successors = members.subList(1, members.size());
+    Decision decision = decide(first, successors, leaderRefusal);
+    boolean isAccepted = decision instanceof Decision.Recorded(int index) && entries.get(index) instanceof Entry.Debit;
+    List<Decision> decisions = new ArrayList<>(List.of(decision));
+    for (Submission member : successors) {
+      decisions.add(isAccepted ? accept(member) : skipMember(member, Decision.Skipped.UNKNOWN_PRIOR_STATE));
+    }
+    return List.copyOf(decisions);
+  }
+
+  private Decision skipMember(Submission member, Decision.Skipped cause) {
+    return state.isSequenceTaken(member.terms()) ? Decision.Skipped.SEQUENCE_TAKEN : cause;
   }
 
   private void executeOrder(GrantOrder order) {
@@ -147,7 +178,8 @@ final class BatchExecution {
     }
   }
 
-  private Decision decide(Submission submission, @Nullable RefusalReason leaderRefusal) {
+  /** {@code successors} are the other members of its split, each of which can refuse it. */
+  private Decision decide(Submission submission, List<Submission> successors, @Nullable RefusalReason leaderRefusal) {
     Transfer terms = submission.terms();
     Channel channel = state.findChannel(terms.sender().key());
     if (channel == null) {
@@ -178,6 +210,9 @@ final class BatchExecution {
             ? RefusalReason.EXPIRED
             : TransferRules.findRefusal(
                 state, channel, grants, submission, batch, time, minimumWithdrawal);
+    if (reason == null && !successors.isEmpty()) {
+      reason = TransferRules.findSplitRefusal(state, channel, grants, submission, successors, batch, time, minimumWithdrawal);
+    }
     reason = reason != null ? reason : leaderRefusal;
     if (reason == null) {
       return accept(submission);

@@ -13,6 +13,8 @@ public sealed interface Decision {
     UNKNOWN_PRIOR_STATE,
     /** Its grant is not logged, or has ended. */
     GRANT_ABSENT,
+    /** It is a member of a split, and the batch does not hold all members in order. */
+    INCOMPLETE_SPLIT,
     /** It would be refused, but no more refusals can be remembered. */
     REFUSAL_TABLE_FULL
   }

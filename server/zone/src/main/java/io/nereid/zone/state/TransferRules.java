@@ -1,5 +1,8 @@
 package io.nereid.zone.state;
 
+import java.util.ArrayList;
+import io.nereid.protocol.core.Hash;
+import java.util.List;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Totals;
@@ -30,16 +33,51 @@ final class TransferRules {
     if (channel.exiting()) {
       return RefusalReason.CHANNEL_EXITING;
     }
-    if (!isSuccessor(channel, terms.amount(), next)) {
+    if (!isSuccessor(channel, channel.stateTotals(), terms.amount(), next)) {
       return RefusalReason.INVALID_TOTALS;
     }
-    RefusalReason reason = findGrantRefusal(channel, grants, terms, time);
+    RefusalReason reason = findGrantRefusal(channel, grants, terms.grantId(), terms.amount(), time);
     if (reason != null) {
       return reason;
     }
     if (next.computeBalance().signum() < 0) {
       return RefusalReason.INSUFFICIENT_FUNDS;
     }
+    return findRouteRefusal(state, terms, 0, 0, batch, minimumWithdrawal);
+  }
+
+  /**
+   * Returns why a split is refused, whose {@code first} member alone would be accepted. It is one
+   * payment, so each limit applies to the sum of its members.
+   */
+  static @Nullable RefusalReason findSplitRefusal(ZoneState state, Channel channel, ChannelGrants grants, Submission first, List<Submission> successors, Batch batch, long time, long minimumWithdrawal) {
+    List<Transfer> earlier = new ArrayList<>(List.of(first.terms()));
+    Totals prior = first.opening().totals();
+    long total = first.terms().amount();
+    for (Submission member : successors) {
+      Transfer terms = member.terms();
+      Totals next = member.opening().totals();
+      if (!isSuccessor(channel, prior, terms.amount(), next) || total > Long.MAX_VALUE - terms.amount()) {
+        return RefusalReason.INVALID_TOTALS;
+      }
+      if (next.computeBalance().signum() < 0) {
+        return RefusalReason.INSUFFICIENT_FUNDS;
+      }
+      long linkCount = earlier.stream().filter(it -> it.recipient().zone() == terms.recipient().zone()).count();
+      long outflow = earlier.stream().filter(it -> !it.isSameZone() && !it.isWithdrawal()).mapToLong(Transfer::amount).sum();
+      RefusalReason reason = findRouteRefusal(state, terms, linkCount, outflow, batch, minimumWithdrawal);
+      if (reason != null) {
+        return reason;
+      }
+      earlier.add(terms);
+      prior = next;
+      total += terms.amount();
+    }
+    return findGrantRefusal(channel, grants, first.terms().grantId(), total, time);
+  }
+
+  /** A split's earlier members add {@code linkCount} transfers to the link, and {@code outflow}. */
+  private static @Nullable RefusalReason findRouteRefusal(ZoneState state, Transfer terms, long linkCount, long outflow, Batch batch, long minimumWithdrawal) {
     if (terms.isWithdrawal()) {
       return terms.amount() < minimumWithdrawal ? RefusalReason.BELOW_MINIMUM_WITHDRAWAL : null;
     }
@@ -50,10 +88,10 @@ final class TransferRules {
     if (batch.downLinks().contains(peer)) {
       return RefusalReason.LINK_DOWN;
     }
-    if (state.getPendingCount(peer) >= MAX_PENDING_PER_LINK) {
+    if (state.getPendingCount(peer) + linkCount >= MAX_PENDING_PER_LINK) {
       return RefusalReason.LINK_FULL;
     }
-    if (state.getUnsettledOutflow().add(terms.amount()).isGreaterThan(batch.netDebitCap())) {
+    if (state.getUnsettledOutflow().add(outflow + terms.amount()).isGreaterThan(batch.netDebitCap())) {
       return RefusalReason.NET_DEBIT_CAP;
     }
     return null;
@@ -68,7 +106,7 @@ final class TransferRules {
 
   /** Applies the channel's policy and holds, and the transfer's grant, which must be logged. */
   private static @Nullable RefusalReason findGrantRefusal(
-      Channel channel, ChannelGrants grants, Transfer terms, long time) {
+      Channel channel, ChannelGrants grants, @Nullable Hash grantId, long amount, long time) {
     if (grants.policy() == null && grants.grants().isEmpty()) {
       return null;
     }
@@ -76,26 +114,25 @@ final class TransferRules {
       return RefusalReason.CHANNEL_FROZEN;
     }
     boolean isCapture = false;
-    for (ActiveGrant grant : grants.listChargedGrants(terms.grantId())) {
+    for (ActiveGrant grant : grants.listChargedGrants(grantId)) {
       if (!grant.isValidAt(time)) {
         return RefusalReason.GRANT_INACTIVE;
       }
-      if (!grant.allowsAmount(terms.amount(), time)) {
+      if (!grant.allowsAmount(amount, time)) {
         return RefusalReason.GRANT_LIMIT;
       }
       isCapture |= grant.terms().kind() == Grant.Kind.HOLD;
     }
-    if (grants.policy() != null && !grants.policy().allowsAmount(terms.amount(), time)) {
+    if (grants.policy() != null && !grants.policy().allowsAmount(amount, time)) {
       return RefusalReason.POLICY_LIMIT;
     }
-    return isCapture || hasFunds(channel, grants, terms.amount(), time)
+    return isCapture || hasFunds(channel, grants, amount, time)
         ? null
         : RefusalReason.INSUFFICIENT_FUNDS;
   }
 
   /** A state adds exactly its amount, and absorbs any part of what the credit chain holds. */
-  private static boolean isSuccessor(Channel channel, long amount, Totals next) {
-    Totals prior = channel.stateTotals();
+  private static boolean isSuccessor(Channel channel, Totals prior, long amount, Totals next) {
     return next.debitTotal().equals(prior.debitTotal().add(amount))
         && isBetween(prior.creditTotal(), next.creditTotal(), channel.totals().creditTotal())
         && isBetween(prior.depositTotal(), next.depositTotal(), channel.totals().depositTotal());

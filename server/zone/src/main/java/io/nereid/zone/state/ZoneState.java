@@ -271,6 +271,12 @@ public final class ZoneState {
     return books.getNetOutflow().subtract(outflowWindow.getLowest());
   }
 
+  /** Returns whether the sender's chain already has a state at the sequence of {@code terms}. */
+  public boolean isSequenceTaken(Transfer terms) {
+    Channel channel = findChannel(terms.sender().key());
+    return channel != null && terms.sequence() <= channel.sequence();
+  }
+
   /** Speeds up the next lookups of {@code keys}, and changes nothing. */
   public void prefetchChannels(List<PublicKey> keys) {
     channels.prefetchRows(keys);

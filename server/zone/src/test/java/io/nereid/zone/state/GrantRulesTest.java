@@ -1,5 +1,9 @@
 package io.nereid.zone.state;
 
+import java.util.stream.LongStream;
+import io.nereid.protocol.channel.Split;
+import static io.nereid.zone.state.Decision.Skipped.UNKNOWN_PRIOR_STATE;
+
 import static io.nereid.protocol.block.RefusalReason.GRANT_INACTIVE;
 import static io.nereid.protocol.block.RefusalReason.GRANT_LIMIT;
 import static io.nereid.protocol.block.RefusalReason.INSUFFICIENT_FUNDS;
@@ -347,6 +351,54 @@ class GrantRulesTest {
               3);
     }
     assertThat(getRow()).isEqualTo(row);
+  }
+
+  @Test
+  void limitsAndHoldsApplyToTheSumOfASplit() {
+    Grantee phone = addGrant(DEVICE, null, new Limits(60, 100, PERIOD));
+    assertThat(paySplit(phone, 31, 30)).containsExactly(GRANT_LIMIT, UNKNOWN_PRIOR_STATE);
+    assertThat(paySplit(phone, 30, 30)).containsOnly(DEBITED);
+    assertThat(paySplit(phone, 40, 1)).containsExactly(GRANT_LIMIT, UNKNOWN_PRIOR_STATE);
+
+    addGrant(HOLD, null, new Limits(900, 900, 0));
+    assertThat(paySplit(null, 40, 1)).containsExactly(INSUFFICIENT_FUNDS, UNKNOWN_PRIOR_STATE);
+    setPolicy(alice, 1, false, new Limits(10, 10, 0));
+    assertThat(paySplit(null, 10, 1)).containsExactly(POLICY_LIMIT, UNKNOWN_PRIOR_STATE);
+    assertThat(zone.getTitle(shop)).isEqualTo(60);
+  }
+
+  @Test
+  void netDebitCapAppliesToTheSumOfASplit() {
+    zone.consumeLedgerBlock(new LedgerEvent.Credited(alice.address, Hash.ZERO, ZoneFixture.BOND, null));
+    Address remote = new Address(1, shop.address.key());
+
+    assertThat(zone.submitAll(signSplit(null, remote, ZoneFixture.BOND - 1, 2))).containsExactly(RefusalReason.NET_DEBIT_CAP, UNKNOWN_PRIOR_STATE);
+    assertThat(zone.submitAll(signSplit(null, remote, ZoneFixture.BOND - 1, 1))).containsOnly(DEBITED);
+  }
+
+  @Test
+  void splitThatIsPartialReorderedOrForkedLogsNothing() {
+    List<Submission> members = signSplit(null, shop.address, 1, 2, 3);
+    List<Submission> fork = signSplit(null, shop.address, 1, 2, 3);
+
+    for (List<Submission> batch : List.of(members.subList(0, 2), members.subList(1, 3), members.reversed(), List.of(members.get(0), members.get(1), fork.get(2)))) {
+      assertThat(zone.submitAll(batch)).containsOnly(Decision.Skipped.INCOMPLETE_SPLIT);
+    }
+
+    assertThat(zone.submitAll(members)).containsOnly(DEBITED);
+    assertThat(zone.submitAll(fork)).containsOnly(Decision.Skipped.SEQUENCE_TAKEN);
+  }
+
+  private List<Object> paySplit(Grantee grantee, long... amounts) {
+    return zone.submitAll(signSplit(grantee, shop.address, amounts));
+  }
+
+  /** The owner signs if {@code grantee} is null. */
+  private List<Submission> signSplit(Grantee grantee, Address recipient, long... amounts) {
+    Submission plain = alice.sign(recipient, 1);
+    return new Split("", LongStream.of(amounts).mapToObj(amount -> new Split.Part(recipient, amount)).toList())
+        .signMembers((grantee == null ? plain : signAs(grantee, plain)).terms(), zone.machine.getState().getChannel(alice.address).totals(), zone.random,
+            terms -> grantee == null ? SignedTransfer.sign(terms, alice.key) : SignedTransfer.sign(terms, grantee.key, grantee.grants));
   }
 
   private ChannelGrants getRow() {

@@ -112,7 +112,14 @@ final class ZoneFixture {
 
   /** Returns {@code debited}, a refusal's reason, or why the submission was skipped. */
   Object submit(Submission submission) {
-    Decision decision = execute(null, null, List.of(), List.of(submission)).decisions().getFirst();
+    return submitAll(List.of(submission)).getFirst();
+  }
+
+  List<Object> submitAll(List<Submission> submissions) {
+    return execute(null, null, List.of(), submissions).decisions().stream().map(this::describeDecision).toList();
+  }
+
+  private Object describeDecision(Decision decision) {
     if (decision instanceof Decision.Recorded(int index)) {
       return blocks.getLast().getEntry(index) instanceof Entry.Refusal refusal
           ? refusal.reason()

@@ -87,6 +87,7 @@ final class History {
             new KnownErrorHasNoEffect(this),
             resolution,
             grantLimits,
+            new AtomicSplits(this),
             new ExactExits(this));
   }
 

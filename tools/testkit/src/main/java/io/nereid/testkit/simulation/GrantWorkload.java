@@ -1,5 +1,7 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.protocol.channel.Split;
+import java.util.stream.Stream;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.FeedCursor;
 import io.nereid.client.rpc.Futures;
@@ -58,6 +60,8 @@ final class GrantWorkload {
     /** A pipeline of payments at the limit, which together exceed the period's. */
     BURST,
     ABOVE_LIMIT,
+    /** A split in any order. Its sum may exceed a limit, and one member may be missing. */
+    SPLIT,
     /** A grant that the device signed, or that the owner signed and never logged. */
     FORGED_GRANT,
     REPLAY_GRANT,
@@ -119,6 +123,7 @@ final class GrantWorkload {
       case ADD_DEVICE -> addDevice();
       case WALLET_PAYMENT -> payFromWallets();
       case BURST -> submitBurst(context.drawElement(devices));
+      case SPLIT -> readHead(view -> submitSplit(view, devices.getLast()));
       case ABOVE_LIMIT -> {
         Device device = context.drawElement(devices);
         submitInvalid(
@@ -228,6 +233,23 @@ final class GrantWorkload {
                     reference,
                     4)
                 .forEach(this::submit));
+  }
+
+  private void submitSplit(ChannelView head, Device device) {
+    RandomGenerator random = context.getRandom();
+    int count = random.nextInt(2, 5);
+    long amount = Math.max(1, device.terms().limits().paymentLimit() / random.nextInt(2, 8));
+    boolean isOwner = random.nextBoolean();
+    boolean isPartial = random.nextInt(4) == 0;
+    boolean isInvalid = isPartial || (!isOwner && (device.isRevoked || amount * count > device.terms().limits().paymentLimit()));
+    Split split = new Split(isInvalid ? MaliciousWallet.INVALID_REFERENCE : "",
+        Stream.generate(() -> new Split.Part(context.drawElement(recipients), amount)).limit(count).toList());
+    GrantChain chain = isOwner ? null : device.authorization.toChain();
+    Transfer first = new Transfer(network.getNetworkId(), owner.channel(), recipients.getFirst(), amount, head.sequence() + 1, head.stateHash(), Hash.ZERO,
+        head.zoneTime() + LIFETIME_MILLIS, "", isOwner ? null : device.terms().computeId(), null);
+    List<Submission> members = new ArrayList<>(split.signMembers(first, head.totals(), random, terms -> SignedTransfer.sign(terms, isOwner ? owner.key() : device.key, chain)));
+    Collections.shuffle(members, random);
+    members.subList(isPartial ? 1 : 0, count).forEach(this::submit);
   }
 
   private void submitInvalid(Device device, Grant grant, long amount) {
@@ -383,10 +405,12 @@ final class GrantWorkload {
             .postJson("/v1/transfers", submission, Outcome.class, TIMEOUT),
         outcome -> {
           require(
-              !(outcome instanceof Outcome.Conflict),
+              !(outcome instanceof Outcome.Conflict) || submission.terms().grantId() == null,
               "HiddenWinner",
               "a device was shown " + outcome);
-          if (outcome instanceof Outcome.Refused refused) {
+          if (outcome instanceof Outcome.Final && submission.terms().split() != null) {
+            context.coverage().increment("grant.split_members");
+          } else if (outcome instanceof Outcome.Refused refused) {
             context.coverage().increment("grant.refused", refused.reason());
           }
         });

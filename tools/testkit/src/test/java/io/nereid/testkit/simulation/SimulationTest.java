@@ -47,6 +47,7 @@ class SimulationTest {
             "grant.refused.grant_limit",
             "grant.policy_limits",
             "grant.revoked",
+            "grant.split_members",
             "incident.history_loss",
             "overload.pages_refused",
             "zone.rules_upgrades",
