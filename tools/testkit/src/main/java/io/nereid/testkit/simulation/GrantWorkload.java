@@ -146,7 +146,7 @@ final class GrantWorkload {
     }
   }
 
-  private void addDevice() {
+  void addDevice() {
     if (devices.stream().filter(device -> !device.isRevoked).count() >= MAX_DEVICES) {
       return;
     }

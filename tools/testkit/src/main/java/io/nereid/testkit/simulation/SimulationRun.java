@@ -187,6 +187,9 @@ public final class SimulationRun {
   }
 
   private void injectRandomFaults() {
+    // Few grants are logged once the faults and the exits have begun.
+    wallets.addDevices();
+    simulation.runFor(Duration.ofMillis(200));
     // Under the first rules, some wallets cannot make their first payment.
     if (simulation.getSeed() % SEEDS_PER_SITE_OUTAGE == 0 && !context.scenario().hasUpgrade()) {
       new SiteOutage(context, supervisor, partitions, disks, wallets).run();

@@ -90,6 +90,10 @@ final class Wallets {
     honestWallets.get(listHosts().indexOf(host)).recordDiskLoss();
   }
 
+  void addDevices() {
+    grantWorkloads.forEach(GrantWorkload::addDevice);
+  }
+
   /** Pays, withdraws, deposits, exits and attacks for as long as {@code condition} holds. */
   void startWorkload(BooleanSupplier condition, Duration exitPeriod) {
     int gapMillis = context.scenario().paymentGapMillis();
