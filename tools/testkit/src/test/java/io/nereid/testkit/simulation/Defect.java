@@ -39,7 +39,9 @@ enum Defect {
   DELIVERY_BEFORE_LINK_CLOSE,
   STALE_WATCHTOWER_READ,
   RULES_CHANGE_BEFORE_LAST_UPGRADE,
-  NO_READ_PRIORITIES;
+  NO_READ_PRIORITIES,
+  GRANT_LIMITS_IGNORED,
+  ONLY_FIRST_SPLIT_MEMBER_DEBITED;
 
   private static final String REPLICATION = "io.nereid.replication.";
   private static final String LEDGER = "io.nereid.ledger.contract.";
@@ -58,8 +60,12 @@ enum Defect {
                   "applySlice",
                   "getCommitIndex",
                   redirectTo("getLastIndex")));
-      case LEDGER_COPIES_RUN_ALONE ->
-          List.of(
+      case GRANT_LIMITS_IGNORED -> List.of(new CodePatch(ZONE + "state.TransferRules", "findGrantRefusal", "allowsAmount", (code, _) -> code.pop2().pop2().pop().iconst_1()));
+      case ONLY_FIRST_SPLIT_MEMBER_DEBITED -> {
+        ClassDesc skipped = ClassDesc.of(ZONE + "state.Decision$Skipped");
+        yield List.of(new CodePatch(ZONE + "state.BatchExecution", "decideSplit", "accept", (code, _) -> code.pop2().getstatic(skipped, "UNKNOWN_PRIOR_STATE", skipped)));
+      }
+      case LEDGER_COPIES_RUN_ALONE -> List.of(
               new CodePatch(
                   "io.nereid.ledger.LedgerNode", "start", "hasLedgerCopies", returnValue(false)));
       case RELEASING_BEFORE_QUORUM ->

@@ -42,6 +42,8 @@ class DefectTest {
     "NO_DELIVERY,                          Settlement|Progress, 305",
     "DELIVERY_COUNTED_TWICE,               Settlement,        305",
     "RULES_CHANGE_BEFORE_LAST_UPGRADE,     RollingUpgrade,    58",
+    "GRANT_LIMITS_IGNORED,                 GrantLimits,       3",
+    "ONLY_FIRST_SPLIT_MEMBER_DEBITED,      AtomicSplits,      3",
     "NO_READ_PRIORITIES,                   OverloadProgress,  47"
   })
   void catchesTheDefect(Defect defect, String violationRegex, long knownSeed) throws Exception {
