@@ -1,6 +1,5 @@
 package io.nereid.harness;
 
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.ledger.LedgerNode;
@@ -37,6 +36,7 @@ import io.nereid.zone.GroupNode;
 import io.nereid.zone.api.ClientEnvironment;
 import io.nereid.zone.leader.ZoneOptions;
 import io.nereid.zone.replica.ReplicaKey;
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.ArrayList;

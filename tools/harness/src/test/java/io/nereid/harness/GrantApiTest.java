@@ -1,6 +1,5 @@
 package io.nereid.harness;
 
-import io.nereid.protocol.channel.Split;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiError;
@@ -14,6 +13,7 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
@@ -127,8 +127,14 @@ class GrantApiTest extends ZoneFixture {
             readError(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), phone)))
                 .code())
         .isEqualTo(ErrorCode.ORDER_REJECTED);
-    Split split = new Split("", List.of(new Split.Part(bob.address, 1), new Split.Part(carol.address, 1)));
-    assertThat(split.signMembers(alice.sign(bob, 1).terms(), alice.readView().totals(), simulation.getRandom(), terms -> SignedTransfer.sign(terms, alice.key)))
+    Split split =
+        new Split("", List.of(new Split.Part(bob.address, 1), new Split.Part(carol.address, 1)));
+    assertThat(
+            split.signMembers(
+                alice.sign(bob, 1).terms(),
+                alice.readView().totals(),
+                simulation.getRandom(),
+                terms -> SignedTransfer.sign(terms, alice.key)))
         .allMatch(member -> getError(member) == ErrorCode.NOT_ENABLED);
     GrantRevocation forged =
         new GrantRevocation(

@@ -1,21 +1,22 @@
 package io.nereid.harness;
 
-import java.util.ArrayList;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.nereid.protocol.api.ErrorCode;
-import java.util.List;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Split;
-import java.util.stream.Stream;
-import io.nereid.protocol.api.Submission;
-import org.junit.jupiter.api.Test;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.zone.leader.ZoneOptions;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A zone signs all members of a split or none, however they reach it. */
 class SplitTest extends ZoneFixture {
@@ -42,7 +43,11 @@ class SplitTest extends ZoneFixture {
   void refusesOnlyTheFirstMemberIfTheLastLacksFunds() {
     List<Submission> members = signSplit(9_000, 990, 11);
 
-    assertThat(submitBatch(members)).containsExactly(RefusalReason.INSUFFICIENT_FUNDS, ErrorCode.UNKNOWN_PRIOR_STATE, ErrorCode.UNKNOWN_PRIOR_STATE);
+    assertThat(submitBatch(members))
+        .containsExactly(
+            RefusalReason.INSUFFICIENT_FUNDS,
+            ErrorCode.UNKNOWN_PRIOR_STATE,
+            ErrorCode.UNKNOWN_PRIOR_STATE);
 
     alice.submit(alice.sign(bob, 1));
     assertThat(submitBatch(members).getFirst()).isEqualTo("conflict");
@@ -65,7 +70,8 @@ class SplitTest extends ZoneFixture {
     List<Submission> others = signSplit(900, 80, 20);
 
     assertThat(submitBatch(members.subList(0, 2))).containsOnly(ErrorCode.INCOMPLETE_SPLIT);
-    assertThat(submitBatch(List.of(members.get(0), others.get(1), others.get(2)))).containsOnly(ErrorCode.INCOMPLETE_SPLIT);
+    assertThat(submitBatch(List.of(members.get(0), others.get(1), others.get(2))))
+        .containsOnly(ErrorCode.INCOMPLETE_SPLIT);
 
     assertThat(alice.readBalance()).isEqualTo(10_000);
     assertThat(submitBatch(members)).containsOnly("final");
@@ -95,20 +101,29 @@ class SplitTest extends ZoneFixture {
   }
 
   private List<Submission> signSplit(Transfer first, Totals priorTotals, long... amounts) {
-    Split split = new Split("order-1", List.of(new Split.Part(bob.address, amounts[0]), new Split.Part(carol.address, amounts[1]), new Split.Part(dave.address, amounts[2])));
-    return split.signMembers(first, priorTotals, simulation.getRandom(), terms -> SignedTransfer.sign(terms, alice.key));
+    Split split =
+        new Split(
+            "order-1",
+            List.of(
+                new Split.Part(bob.address, amounts[0]),
+                new Split.Part(carol.address, amounts[1]),
+                new Split.Part(dave.address, amounts[2])));
+    return split.signMembers(
+        first, priorTotals, simulation.getRandom(), terms -> SignedTransfer.sign(terms, alice.key));
   }
 
   /** Returns for each submission a status, a refusal's reason or an error's code. */
   private List<Object> submitBatch(List<Submission> batch) {
     return cluster.await(alice.sendBatch(cluster.waitForLeader(0), batch)).stream()
-        .<Object>map(outcome -> switch (outcome) {
-          case Outcome.Final _ -> "final";
-          case Outcome.Conflict _ -> "conflict";
-          case Outcome.Refused refused -> refused.reason();
-          case Outcome.Failed failed -> failed.error().code();
-          default -> outcome;
-        })
+        .<Object>map(
+            outcome ->
+                switch (outcome) {
+                  case Outcome.Final _ -> "final";
+                  case Outcome.Conflict _ -> "conflict";
+                  case Outcome.Refused refused -> refused.reason();
+                  case Outcome.Failed failed -> failed.error().code();
+                  default -> outcome;
+                })
         .toList();
   }
 

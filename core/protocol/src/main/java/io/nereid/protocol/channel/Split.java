@@ -1,15 +1,15 @@
 package io.nereid.protocol.channel;
 
-import java.util.ArrayList;
-import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import io.nereid.protocol.api.Submission;
-import java.util.Objects;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /**
  * The parts of one payment to several recipients, which the sender's zone signs all or none of.
@@ -38,7 +38,11 @@ public record Split(String reference, List<Part> parts) {
       return false;
     }
     Transfer first = transfers.get(0);
-    Hash hash = new Split(first.reference(), transfers.stream().map(it -> new Part(it.recipient(), it.amount())).toList()).computeHash();
+    Hash hash =
+        new Split(
+                first.reference(),
+                transfers.stream().map(it -> new Part(it.recipient(), it.amount())).toList())
+            .computeHash();
     for (int index = 0; index < transfers.size(); index++) {
       Transfer transfer = transfers.get(index);
       if (!new SplitMember(index, transfers.size(), hash).equals(transfer.split())
@@ -46,7 +50,8 @@ public record Split(String reference, List<Part> parts) {
           || !Objects.equals(transfer.grantId(), first.grantId())
           || transfer.expiresAt() != first.expiresAt()
           || transfer.sequence() - index != first.sequence()
-          || (index > 0 && !transfer.priorStateHash().equals(transfers.get(index - 1).nextStateHash()))) {
+          || (index > 0
+              && !transfer.priorStateHash().equals(transfers.get(index - 1).nextStateHash()))) {
         return false;
       }
     }
@@ -54,10 +59,14 @@ public record Split(String reference, List<Part> parts) {
   }
 
   /**
-   * Returns the signed members. {@code first} gives their network, sender, expiry and grant, and the
-   * first one's sequence and prior state. {@code priorTotals} include the credits to absorb.
+   * Returns the signed members. {@code first} gives their network, sender, expiry and grant, and
+   * the first one's sequence and prior state. {@code priorTotals} include the credits to absorb.
    */
-  public List<Submission> signMembers(Transfer first, Totals priorTotals, RandomGenerator random, Function<Transfer, SignedTransfer> signer) {
+  public List<Submission> signMembers(
+      Transfer first,
+      Totals priorTotals,
+      RandomGenerator random,
+      Function<Transfer, SignedTransfer> signer) {
     Hash hash = computeHash();
     List<Submission> members = new ArrayList<>();
     Hash priorHash = first.priorStateHash();
@@ -66,8 +75,20 @@ public record Split(String reference, List<Part> parts) {
       SplitMember member = new SplitMember(members.size(), parts.size(), hash);
       totals = totals.addDebit(part.amount);
       StateOpening opening = new StateOpening(totals, Hash.generate(random));
-      Transfer terms = new Transfer(first.networkId(), first.sender(), part.recipient, part.amount, first.sequence() + member.index(), priorHash, Hash.ZERO,
-          first.expiresAt(), member.index() == 0 ? reference : member.deriveReference(), first.grantId(), member).withOpening(opening);
+      Transfer terms =
+          new Transfer(
+                  first.networkId(),
+                  first.sender(),
+                  part.recipient,
+                  part.amount,
+                  first.sequence() + member.index(),
+                  priorHash,
+                  Hash.ZERO,
+                  first.expiresAt(),
+                  member.index() == 0 ? reference : member.deriveReference(),
+                  first.grantId(),
+                  member)
+              .withOpening(opening);
       members.add(new Submission(signer.apply(terms), opening));
       priorHash = terms.nextStateHash();
     }

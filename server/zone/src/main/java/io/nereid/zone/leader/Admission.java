@@ -1,6 +1,5 @@
 package io.nereid.zone.leader;
 
-import io.nereid.zone.state.ExecutionRules;
 import io.nereid.crypto.Ed25519;
 import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
@@ -17,6 +16,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.Channel;
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -232,7 +232,8 @@ final class Admission {
           && ((request.terms().split() == null || state.isSequenceTaken(request.terms()))
               ? tryAdmit(request, batchTime, admitted)
               : tryAdmitSplit(request, batchTime, maxCount, admitted))) {
-        Held successor = held.isEmpty() ? null : held.remove(admitted.getLast().terms().nextStateHash());
+        Held successor =
+            held.isEmpty() ? null : held.remove(admitted.getLast().terms().nextStateHash());
         request = successor == null ? null : successor.request;
         if (request != null && admittedSignatureCount >= maxCount) {
           queue.addFirst(request);
@@ -258,7 +259,8 @@ final class Admission {
   }
 
   /** The state machine skips the admitted members of a split if a later one is not admitted. */
-  private boolean tryAdmitSplit(Request request, long batchTime, int maxCount, List<Request> admitted) {
+  private boolean tryAdmitSplit(
+      Request request, long batchTime, int maxCount, List<Request> admitted) {
     List<Request> members = splits.addMember(request);
     if (admittedSignatureCount >= maxCount) {
       members.reversed().forEach(queue::addFirst);
@@ -416,10 +418,14 @@ final class Admission {
               + terms.nextStateHash()
               + " is not the hash of the terms and the opening");
     }
-    return terms.findExtension() == null ? null : GrantGate.findError(submission.transfer(), acceptsSplits());
+    return terms.findExtension() == null
+        ? null
+        : GrantGate.findError(submission.transfer(), acceptsSplits());
   }
 
   private boolean acceptsSplits() {
-    return context.options().acceptsSplits() && context.permissions().get().grantsEnabled() && state.getRules().isAtLeast(ExecutionRules.V4);
+    return context.options().acceptsSplits()
+        && context.permissions().get().grantsEnabled()
+        && state.getRules().isAtLeast(ExecutionRules.V4);
   }
 }

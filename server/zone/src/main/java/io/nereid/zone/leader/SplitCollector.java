@@ -1,24 +1,27 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.api.ApiError;
-import java.time.Duration;
 import io.nereid.protocol.api.ErrorCode;
-import io.nereid.runtime.EventLoop;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.SequencedMap;
 import io.nereid.protocol.channel.SplitMember;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.nereid.protocol.core.Hash;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the verified members of each split until all have arrived. Owned by the event loop. */
 final class SplitCollector {
-  static final ApiError INCOMPLETE = ApiError.of(ErrorCode.INCOMPLETE_SPLIT, "the zone needs all matching transfers of the split together; submit them in one batch");
+  static final ApiError INCOMPLETE =
+      ApiError.of(
+          ErrorCode.INCOMPLETE_SPLIT,
+          "the zone needs all matching transfers of the split together; submit them in one batch");
 
   private static final int MAX_SPLITS = 1_024;
 
@@ -26,7 +29,13 @@ final class SplitCollector {
   private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   /** What all members share. It keeps a split apart from the same payment signed again. */
-  private record Key(Address sender, @Nullable Hash grantId, long firstSequence, long expiresAt, int count, Hash hash) {}
+  private record Key(
+      Address sender,
+      @Nullable Hash grantId,
+      long firstSequence,
+      long expiresAt,
+      int count,
+      Hash hash) {}
 
   private record Members(SortedMap<Integer, Request> byIndex, long deadlineNanos) {}
 
@@ -43,8 +52,17 @@ final class SplitCollector {
   List<Request> addMember(Request request) {
     Transfer terms = request.terms();
     SplitMember member = Objects.requireNonNull(terms.split());
-    Key key = new Key(terms.sender(), terms.grantId(), terms.sequence() - member.index(), terms.expiresAt(), member.count(), member.hash());
-    Members members = incomplete.computeIfAbsent(key, _ -> new Members(new TreeMap<>(), loop.nanoTime() + MAX_WAIT.toNanos()));
+    Key key =
+        new Key(
+            terms.sender(),
+            terms.grantId(),
+            terms.sequence() - member.index(),
+            terms.expiresAt(),
+            member.count(),
+            member.hash());
+    Members members =
+        incomplete.computeIfAbsent(
+            key, _ -> new Members(new TreeMap<>(), loop.nanoTime() + MAX_WAIT.toNanos()));
     Request displaced = members.byIndex.put(member.index(), request);
     if (displaced != null) {
       displaced.fail(INCOMPLETE);
@@ -61,12 +79,18 @@ final class SplitCollector {
   }
 
   void removeExpired() {
-    while (!incomplete.isEmpty() && incomplete.firstEntry().getValue().deadlineNanos - loop.nanoTime() <= 0) {
+    while (!incomplete.isEmpty()
+        && incomplete.firstEntry().getValue().deadlineNanos - loop.nanoTime() <= 0) {
       failOldest();
     }
   }
 
   private void failOldest() {
-    incomplete.pollFirstEntry().getValue().byIndex.values().forEach(request -> request.fail(INCOMPLETE));
+    incomplete
+        .pollFirstEntry()
+        .getValue()
+        .byIndex
+        .values()
+        .forEach(request -> request.fail(INCOMPLETE));
   }
 }

@@ -48,11 +48,13 @@ public record ZoneOptions(
   }
 
   public ZoneOptions withMaxGrants(int count) {
-    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, count, maxRules, acceptsSplits);
+    return new ZoneOptions(
+        snapshots, entriesPerUpload, maxChannels, count, maxRules, acceptsSplits);
   }
 
   public ZoneOptions withMaxRules(ExecutionRules rules) {
-    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, maxGrants, rules, acceptsSplits);
+    return new ZoneOptions(
+        snapshots, entriesPerUpload, maxChannels, maxGrants, rules, acceptsSplits);
   }
 
   public ZoneOptions withSplits() {

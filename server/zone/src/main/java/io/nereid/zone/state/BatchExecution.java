@@ -1,14 +1,12 @@
 package io.nereid.zone.state;
 
-import java.util.Arrays;
-import java.util.Objects;
-import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Cancellation;
 import io.nereid.protocol.channel.CreditOpening;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Domain;
@@ -19,7 +17,9 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.MerkleTree;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one batch's inputs into entries, and applies each before it decides the next. */
@@ -83,18 +83,25 @@ final class BatchExecution {
   /** Decides the whole split that starts at {@code start}, or skips the single member there. */
   private List<Decision> decideSplit(int start, @Nullable RefusalReason[] leaderRefusals) {
     Submission first = batch.submissions().get(start);
-    int end = Math.min(start + Objects.requireNonNull(first.terms().split()).count(), batch.submissions().size());
+    int end =
+        Math.min(
+            start + Objects.requireNonNull(first.terms().split()).count(),
+            batch.submissions().size());
     List<Submission> members = batch.submissions().subList(start, end);
     if (!Split.isComplete(members.stream().map(Submission::terms).toList())) {
       return List.of(skipMember(first, Decision.Skipped.INCOMPLETE_SPLIT));
     }
-    RefusalReason leaderRefusal = Arrays.stream(leaderRefusals, start, end).filter(Objects::nonNull).findFirst().orElse(null);
+    RefusalReason leaderRefusal =
+        Arrays.stream(leaderRefusals, start, end).filter(Objects::nonNull).findFirst().orElse(null);
     List<Submission> successors = members.subList(1, members.size());
     Decision decision = decide(first, successors, leaderRefusal);
-    boolean isAccepted = decision instanceof Decision.Recorded(int index) && entries.get(index) instanceof Entry.Debit;
+    boolean isAccepted =
+        decision instanceof Decision.Recorded(int index)
+            && entries.get(index) instanceof Entry.Debit;
     List<Decision> decisions = new ArrayList<>(List.of(decision));
     for (Submission member : successors) {
-      decisions.add(isAccepted ? accept(member) : skipMember(member, Decision.Skipped.UNKNOWN_PRIOR_STATE));
+      decisions.add(
+          isAccepted ? accept(member) : skipMember(member, Decision.Skipped.UNKNOWN_PRIOR_STATE));
     }
     return List.copyOf(decisions);
   }
@@ -179,7 +186,8 @@ final class BatchExecution {
   }
 
   /** {@code successors} are the other members of its split, each of which can refuse it. */
-  private Decision decide(Submission submission, List<Submission> successors, @Nullable RefusalReason leaderRefusal) {
+  private Decision decide(
+      Submission submission, List<Submission> successors, @Nullable RefusalReason leaderRefusal) {
     Transfer terms = submission.terms();
     Channel channel = state.findChannel(terms.sender().key());
     if (channel == null) {
@@ -211,7 +219,9 @@ final class BatchExecution {
             : TransferRules.findRefusal(
                 state, channel, grants, submission, batch, time, minimumWithdrawal);
     if (reason == null && !successors.isEmpty()) {
-      reason = TransferRules.findSplitRefusal(state, channel, grants, submission, successors, batch, time, minimumWithdrawal);
+      reason =
+          TransferRules.findSplitRefusal(
+              state, channel, grants, submission, successors, batch, time, minimumWithdrawal);
     }
     reason = reason != null ? reason : leaderRefusal;
     if (reason == null) {

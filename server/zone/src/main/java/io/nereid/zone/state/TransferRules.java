@@ -1,15 +1,15 @@
 package io.nereid.zone.state;
 
-import java.util.ArrayList;
-import io.nereid.protocol.core.Hash;
-import java.util.List;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.Grant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Every reason to refuse a transfer. All are decided before the zone signs. */
@@ -50,22 +50,37 @@ final class TransferRules {
    * Returns why a split is refused, whose {@code first} member alone would be accepted. It is one
    * payment, so each limit applies to the sum of its members.
    */
-  static @Nullable RefusalReason findSplitRefusal(ZoneState state, Channel channel, ChannelGrants grants, Submission first, List<Submission> successors, Batch batch, long time, long minimumWithdrawal) {
+  static @Nullable RefusalReason findSplitRefusal(
+      ZoneState state,
+      Channel channel,
+      ChannelGrants grants,
+      Submission first,
+      List<Submission> successors,
+      Batch batch,
+      long time,
+      long minimumWithdrawal) {
     List<Transfer> earlier = new ArrayList<>(List.of(first.terms()));
     Totals prior = first.opening().totals();
     long total = first.terms().amount();
     for (Submission member : successors) {
       Transfer terms = member.terms();
       Totals next = member.opening().totals();
-      if (!isSuccessor(channel, prior, terms.amount(), next) || total > Long.MAX_VALUE - terms.amount()) {
+      if (!isSuccessor(channel, prior, terms.amount(), next)
+          || total > Long.MAX_VALUE - terms.amount()) {
         return RefusalReason.INVALID_TOTALS;
       }
       if (next.computeBalance().signum() < 0) {
         return RefusalReason.INSUFFICIENT_FUNDS;
       }
-      long linkCount = earlier.stream().filter(it -> it.recipient().zone() == terms.recipient().zone()).count();
-      long outflow = earlier.stream().filter(it -> !it.isSameZone() && !it.isWithdrawal()).mapToLong(Transfer::amount).sum();
-      RefusalReason reason = findRouteRefusal(state, terms, linkCount, outflow, batch, minimumWithdrawal);
+      long linkCount =
+          earlier.stream().filter(it -> it.recipient().zone() == terms.recipient().zone()).count();
+      long outflow =
+          earlier.stream()
+              .filter(it -> !it.isSameZone() && !it.isWithdrawal())
+              .mapToLong(Transfer::amount)
+              .sum();
+      RefusalReason reason =
+          findRouteRefusal(state, terms, linkCount, outflow, batch, minimumWithdrawal);
       if (reason != null) {
         return reason;
       }
@@ -77,7 +92,13 @@ final class TransferRules {
   }
 
   /** A split's earlier members add {@code linkCount} transfers to the link, and {@code outflow}. */
-  private static @Nullable RefusalReason findRouteRefusal(ZoneState state, Transfer terms, long linkCount, long outflow, Batch batch, long minimumWithdrawal) {
+  private static @Nullable RefusalReason findRouteRefusal(
+      ZoneState state,
+      Transfer terms,
+      long linkCount,
+      long outflow,
+      Batch batch,
+      long minimumWithdrawal) {
     if (terms.isWithdrawal()) {
       return terms.amount() < minimumWithdrawal ? RefusalReason.BELOW_MINIMUM_WITHDRAWAL : null;
     }
@@ -91,7 +112,10 @@ final class TransferRules {
     if (state.getPendingCount(peer) + linkCount >= MAX_PENDING_PER_LINK) {
       return RefusalReason.LINK_FULL;
     }
-    if (state.getUnsettledOutflow().add(outflow + terms.amount()).isGreaterThan(batch.netDebitCap())) {
+    if (state
+        .getUnsettledOutflow()
+        .add(outflow + terms.amount())
+        .isGreaterThan(batch.netDebitCap())) {
       return RefusalReason.NET_DEBIT_CAP;
     }
     return null;

@@ -1,9 +1,5 @@
 package io.nereid.zone.state;
 
-import java.util.stream.LongStream;
-import io.nereid.protocol.channel.Split;
-import static io.nereid.zone.state.Decision.Skipped.UNKNOWN_PRIOR_STATE;
-
 import static io.nereid.protocol.block.RefusalReason.GRANT_INACTIVE;
 import static io.nereid.protocol.block.RefusalReason.GRANT_LIMIT;
 import static io.nereid.protocol.block.RefusalReason.INSUFFICIENT_FUNDS;
@@ -12,6 +8,7 @@ import static io.nereid.protocol.grant.Grant.Kind.DEVICE;
 import static io.nereid.protocol.grant.Grant.Kind.HOLD;
 import static io.nereid.protocol.grant.Grant.Kind.MANDATE;
 import static io.nereid.zone.state.Decision.Skipped.GRANT_ABSENT;
+import static io.nereid.zone.state.Decision.Skipped.UNKNOWN_PRIOR_STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiError;
@@ -19,6 +16,7 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
@@ -35,6 +33,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -369,11 +368,14 @@ class GrantRulesTest {
 
   @Test
   void netDebitCapAppliesToTheSumOfASplit() {
-    zone.consumeLedgerBlock(new LedgerEvent.Credited(alice.address, Hash.ZERO, ZoneFixture.BOND, null));
+    zone.consumeLedgerBlock(
+        new LedgerEvent.Credited(alice.address, Hash.ZERO, ZoneFixture.BOND, null));
     Address remote = new Address(1, shop.address.key());
 
-    assertThat(zone.submitAll(signSplit(null, remote, ZoneFixture.BOND - 1, 2))).containsExactly(RefusalReason.NET_DEBIT_CAP, UNKNOWN_PRIOR_STATE);
-    assertThat(zone.submitAll(signSplit(null, remote, ZoneFixture.BOND - 1, 1))).containsOnly(DEBITED);
+    assertThat(zone.submitAll(signSplit(null, remote, ZoneFixture.BOND - 1, 2)))
+        .containsExactly(RefusalReason.NET_DEBIT_CAP, UNKNOWN_PRIOR_STATE);
+    assertThat(zone.submitAll(signSplit(null, remote, ZoneFixture.BOND - 1, 1)))
+        .containsOnly(DEBITED);
   }
 
   @Test
@@ -381,7 +383,12 @@ class GrantRulesTest {
     List<Submission> members = signSplit(null, shop.address, 1, 2, 3);
     List<Submission> fork = signSplit(null, shop.address, 1, 2, 3);
 
-    for (List<Submission> batch : List.of(members.subList(0, 2), members.subList(1, 3), members.reversed(), List.of(members.get(0), members.get(1), fork.get(2)))) {
+    for (List<Submission> batch :
+        List.of(
+            members.subList(0, 2),
+            members.subList(1, 3),
+            members.reversed(),
+            List.of(members.get(0), members.get(1), fork.get(2)))) {
       assertThat(zone.submitAll(batch)).containsOnly(Decision.Skipped.INCOMPLETE_SPLIT);
     }
 
@@ -396,9 +403,17 @@ class GrantRulesTest {
   /** The owner signs if {@code grantee} is null. */
   private List<Submission> signSplit(Grantee grantee, Address recipient, long... amounts) {
     Submission plain = alice.sign(recipient, 1);
-    return new Split("", LongStream.of(amounts).mapToObj(amount -> new Split.Part(recipient, amount)).toList())
-        .signMembers((grantee == null ? plain : signAs(grantee, plain)).terms(), zone.machine.getState().getChannel(alice.address).totals(), zone.random,
-            terms -> grantee == null ? SignedTransfer.sign(terms, alice.key) : SignedTransfer.sign(terms, grantee.key, grantee.grants));
+    return new Split(
+            "",
+            LongStream.of(amounts).mapToObj(amount -> new Split.Part(recipient, amount)).toList())
+        .signMembers(
+            (grantee == null ? plain : signAs(grantee, plain)).terms(),
+            zone.machine.getState().getChannel(alice.address).totals(),
+            zone.random,
+            terms ->
+                grantee == null
+                    ? SignedTransfer.sign(terms, alice.key)
+                    : SignedTransfer.sign(terms, grantee.key, grantee.grants));
   }
 
   private ChannelGrants getRow() {

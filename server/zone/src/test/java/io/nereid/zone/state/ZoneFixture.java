@@ -116,7 +116,9 @@ final class ZoneFixture {
   }
 
   List<Object> submitAll(List<Submission> submissions) {
-    return execute(null, null, List.of(), submissions).decisions().stream().map(this::describeDecision).toList();
+    return execute(null, null, List.of(), submissions).decisions().stream()
+        .map(this::describeDecision)
+        .toList();
   }
 
   private Object describeDecision(Decision decision) {

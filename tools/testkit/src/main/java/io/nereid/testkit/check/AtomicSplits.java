@@ -1,15 +1,15 @@
 package io.nereid.testkit.check;
 
-import io.nereid.protocol.core.Address;
 import io.nereid.protocol.block.BlockHeader;
-import io.nereid.protocol.core.Hash;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.SplitMember;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -28,12 +28,22 @@ final class AtomicSplits extends Invariant {
     Transfer terms = transfer.terms();
     SplitMember member = terms.split();
     if (member != null) {
-      splits.computeIfAbsent(new SplitId(header.computeHash(), terms.sender(), terms.sequence() - member.index()), _ -> new TreeMap<>()).put(terms.sequence(), terms);
+      splits
+          .computeIfAbsent(
+              new SplitId(header.computeHash(), terms.sender(), terms.sequence() - member.index()),
+              _ -> new TreeMap<>())
+          .put(terms.sequence(), terms);
     }
   }
 
   @Override
   void onFinished() {
-    splits.forEach((id, members) -> require(Split.isComplete(List.copyOf(members.values())), "block %s holds only %s of a split", id.headerHash, members.values()));
+    splits.forEach(
+        (id, members) ->
+            require(
+                Split.isComplete(List.copyOf(members.values())),
+                "block %s holds only %s of a split",
+                id.headerHash,
+                members.values()));
   }
 }

@@ -1,7 +1,5 @@
 package io.nereid.testkit.simulation;
 
-import io.nereid.protocol.channel.Split;
-import java.util.stream.Stream;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.FeedCursor;
 import io.nereid.client.rpc.Futures;
@@ -16,6 +14,7 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -40,6 +39,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The devices of one channel. Each has the SDK's wallet, and a thief with a copy of its key who
@@ -241,13 +241,37 @@ final class GrantWorkload {
     long amount = Math.max(1, device.terms().limits().paymentLimit() / random.nextInt(2, 8));
     boolean isOwner = random.nextBoolean();
     boolean isPartial = random.nextInt(4) == 0;
-    boolean isInvalid = isPartial || (!isOwner && (device.isRevoked || amount * count > device.terms().limits().paymentLimit()));
-    Split split = new Split(isInvalid ? MaliciousWallet.INVALID_REFERENCE : "",
-        Stream.generate(() -> new Split.Part(context.drawElement(recipients), amount)).limit(count).toList());
+    boolean isInvalid =
+        isPartial
+            || (!isOwner
+                && (device.isRevoked || amount * count > device.terms().limits().paymentLimit()));
+    Split split =
+        new Split(
+            isInvalid ? MaliciousWallet.INVALID_REFERENCE : "",
+            Stream.generate(() -> new Split.Part(context.drawElement(recipients), amount))
+                .limit(count)
+                .toList());
     GrantChain chain = isOwner ? null : device.authorization.toChain();
-    Transfer first = new Transfer(network.getNetworkId(), owner.channel(), recipients.getFirst(), amount, head.sequence() + 1, head.stateHash(), Hash.ZERO,
-        head.zoneTime() + LIFETIME_MILLIS, "", isOwner ? null : device.terms().computeId(), null);
-    List<Submission> members = new ArrayList<>(split.signMembers(first, head.totals(), random, terms -> SignedTransfer.sign(terms, isOwner ? owner.key() : device.key, chain)));
+    Transfer first =
+        new Transfer(
+            network.getNetworkId(),
+            owner.channel(),
+            recipients.getFirst(),
+            amount,
+            head.sequence() + 1,
+            head.stateHash(),
+            Hash.ZERO,
+            head.zoneTime() + LIFETIME_MILLIS,
+            "",
+            isOwner ? null : device.terms().computeId(),
+            null);
+    List<Submission> members =
+        new ArrayList<>(
+            split.signMembers(
+                first,
+                head.totals(),
+                random,
+                terms -> SignedTransfer.sign(terms, isOwner ? owner.key() : device.key, chain)));
     Collections.shuffle(members, random);
     members.subList(isPartial ? 1 : 0, count).forEach(this::submit);
   }

@@ -60,12 +60,24 @@ enum Defect {
                   "applySlice",
                   "getCommitIndex",
                   redirectTo("getLastIndex")));
-      case GRANT_LIMITS_IGNORED -> List.of(new CodePatch(ZONE + "state.TransferRules", "findGrantRefusal", "allowsAmount", (code, _) -> code.pop2().pop2().pop().iconst_1()));
+      case GRANT_LIMITS_IGNORED ->
+          List.of(
+              new CodePatch(
+                  ZONE + "state.TransferRules",
+                  "findGrantRefusal",
+                  "allowsAmount",
+                  (code, _) -> code.pop2().pop2().pop().iconst_1()));
       case ONLY_FIRST_SPLIT_MEMBER_DEBITED -> {
         ClassDesc skipped = ClassDesc.of(ZONE + "state.Decision$Skipped");
-        yield List.of(new CodePatch(ZONE + "state.BatchExecution", "decideSplit", "accept", (code, _) -> code.pop2().getstatic(skipped, "UNKNOWN_PRIOR_STATE", skipped)));
+        yield List.of(
+            new CodePatch(
+                ZONE + "state.BatchExecution",
+                "decideSplit",
+                "accept",
+                (code, _) -> code.pop2().getstatic(skipped, "UNKNOWN_PRIOR_STATE", skipped)));
       }
-      case LEDGER_COPIES_RUN_ALONE -> List.of(
+      case LEDGER_COPIES_RUN_ALONE ->
+          List.of(
               new CodePatch(
                   "io.nereid.ledger.LedgerNode", "start", "hasLedgerCopies", returnValue(false)));
       case RELEASING_BEFORE_QUORUM ->
