@@ -23,3 +23,16 @@ moment, and the slowest payment took 118 ms instead of about 35. No collection r
 **Wrong guess.** That the disk was shared with other jobs: a probe beside the scenario saw no sync above 40 ms.
 
 **Since the [fair queue](admission.md)**, `hot-zone` has met its limit in one run on eight idle CPUs. With a load average of 30 to 90, the neighbors' p99 was 147 ms. `HotZoneIT` now runs it without the timing checks.
+
+**Since the [client loop](client-loop.md)**, on 4 CPUs of a machine with a load average of 60 to 150. Each row is one run.
+
+| Scenario | Build | Result |
+| --- | --- | --- |
+| `hot-zone --zones 2 --rate 500` | Two builds | **Failed** both times. The neighbors' p50 and p99 were 25 and 104 ms, and 56 and 288. So `HotZoneIT` still runs without the timing checks |
+| `overload --seconds 20` | 38d83f2c | Passed |
+| | The first client loop | **Failed**, with a goodput of 41%. Audits and verdicts were late too |
+| | With the inbox's time budget; also with batches parsed in turn | **Failed**: 61%; 43% of a capacity that was twice as high. In the second, leaders [handed over in circles](slow-servers.md#circles-and-piles) |
+| | Also with the idle thread's probe | Goodput 82%, and 107% with backpressure; recovery in time. **Failed**, since the watchtowers took 1,109 to 1,492 MiB against 1,024 |
+| `slow-server --servers 3 --zones 4 --rate 300` | The same | Passed, with a p99 of at most 22 ms |
+
+While 16 cold JVMs share two CPUs, `overload`'s first half minute can complete under 200 payments a second, where 38d83f2c completed 1,600. The watchtowers' history loops, which run at a lower priority, then left connections unanswered. That was not separated from other causes.
