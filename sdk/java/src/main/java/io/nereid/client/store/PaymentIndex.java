@@ -119,7 +119,12 @@ public final class PaymentIndex {
 
   private void addReference(Transfer terms) {
     String reference = References.canonicalize(terms.reference());
-    log.put(createKey("reference", terms.recipient(), reference), Long.class, terms.sequence());
+    TrieKey key = createKey("reference", terms.recipient(), reference);
+    Long indexedSequence = log.get(key, Long.class);
+    // A stolen device can repeat a reference. The first state is the payment, as in a search.
+    if (indexedSequence == null || terms.sequence() < indexedSequence) {
+      log.put(key, Long.class, terms.sequence());
+    }
     addSimilarReference(terms.recipient(), reference);
     addNumberedReference(terms.recipient(), reference);
   }
