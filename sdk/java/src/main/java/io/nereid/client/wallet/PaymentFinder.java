@@ -141,6 +141,8 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     Map<Payment.Key, PaymentResult> results = new LinkedHashMap<>();
     List<StateRecord> records = new ArrayList<>(wallet.store().listPendingStates());
     records.addAll(wallet.store().getWithdrawals().listUnresolved());
+    // A stolen device can sign a transfer without a reference, which is no call's payment.
+    records.removeIf(record -> record.terms().reference().isEmpty());
     for (StateRecord record : records) {
       Payment payment = Payment.fromTransfer(record.terms());
       results.put(payment.toKey(), PaymentResult.ofRecord(payment, record, false));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.Signer;
 import io.nereid.client.TestWallet;
+import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.StateOpening;
@@ -14,6 +15,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,17 @@ class HostileDeviceTest {
     TestWallet restored = alice.restoreFromKey();
 
     assertThat(restored.getPayment(shop, "rent").debit()).isEqualTo(rent.debit());
+  }
+
+  @Test
+  void withdrawalWithoutAReferenceDoesNotFailTheListOfUnresolvedPayments() {
+    assertThat(alice.pay(shop, 500, "rent").status()).isEqualTo(Status.FINAL);
+    cluster.getSimulation().getHost(NodeId.LEDGER).crash();
+    payAsThief(Address.ofLedgerAccount(shop.getAddress().key()), 5_000, "");
+
+    assertThat(alice.getBalance()).isEqualTo(94_500);
+
+    assertThat(alice.getCore().listUnresolvedPayments()).isEmpty();
   }
 
   /** Extends the state chain, which must not be empty, without a wallet's checks. */
