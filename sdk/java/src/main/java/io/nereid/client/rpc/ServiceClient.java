@@ -5,12 +5,14 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.FeedPage;
 import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.api.ServiceToken;
+import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.grant.PolicyOrder;
@@ -143,6 +145,7 @@ public final class ServiceClient {
     FeedCursor position = cursor;
     for (SignedBlock block : blocks) {
       position = position.advanceTo(block.header());
+      block.entries().forEach(ServiceClient::requireMatchingTransfer);
     }
     List<ProvenBlock> proven = blocks.stream().map(ProvenBlock::of).toList();
     return network
@@ -156,6 +159,19 @@ public final class ServiceClient {
             },
             deadline)
         .thenApply(unused -> proven);
+  }
+
+  /** A leaf has only the transfer's id, which covers the hashes of its opening and its grant. */
+  private static void requireMatchingTransfer(Entry entry) {
+    if (entry instanceof Entry.Debit debit) {
+      debit.transfer().requireConsistent();
+      VerificationException.require(
+          debit.transfer().terms().isOpenedBy(debit.opening()),
+          "the opening does not match next_state_hash of transfer %s",
+          debit.transfer().id());
+    } else if (entry instanceof Entry.Credit credit) {
+      credit.transfer().requireConsistent();
+    }
   }
 
   /** Reads and orders again if another key's order takes the number, so that neither is lost. */
