@@ -62,6 +62,19 @@ each zone had more than its share of 32 payments to that merchant in flight, so 
 | Generational Shenandoah with huge pages, likewise | 256 and 54 ms against ZGC's 254 and 54, and 19 ms a second of polling. Not adopted |
 | Loading a level of the title tree before hashing it | Not measured alone. Its cache misses had been 18% of the workers' time |
 
+## Uneven traffic
+
+One trace of 3,000 payments a second, with 8 s of each kind, on 16 zones that shared 4 CPUs with the generator. Every payment was final and every balance right. The figures are over the seconds of each kind.
+
+| Kind | Median p50; median p99; worst p99, ms |
+| --- | --- |
+| Uniform | 11; 24; 39 |
+| 70% to a merchant that changes every second | 11; 26; 55 |
+| 80% from one sender | 13; 26; 57 |
+| Half of the load in 50 of every 500 ms | 24; 58; 108 |
+| 80% on one link | 13; 21; 29 |
+| Half within a ring of 64 accounts | 16; 44; 66 |
+
 ## What went wrong
 
 - **Repeating a worker's late signatures on the loop**, after 2 ms (commit 5f6f13bd). The mean verify stage was 0.6 to 0.9 ms with and without it on the quiet servers, and 2 to 16 ms either way on the other. It doubles the work where cores are scarce, so it was removed.
