@@ -139,7 +139,9 @@ public final class HistoryChecker {
         .filter(record -> record.status() == StateRecord.Status.PENDING)
         .filter(record -> !(isFinalityUnknown && mayBeSilent(record.terms().recipient().zone())))
         .forEach(
-            record -> history.notifyInvariants(it -> it.onPendingState(start, record.terms())));
+            record ->
+                history.notifyInvariants(
+                    it -> it.onPendingState(start, record.terms(), isFinalityUnknown)));
   }
 
   /** Records an unfiltered page of the credit chain. */

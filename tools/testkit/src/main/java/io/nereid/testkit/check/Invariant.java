@@ -55,7 +55,7 @@ abstract class Invariant {
 
   void onCreditHead(ReadStart start, long creditSequence) {}
 
-  void onPendingState(ReadStart start, Transfer terms) {}
+  void onPendingState(ReadStart start, Transfer terms, boolean isFinalityUnknown) {}
 
   /** A page or stream of {@code channel} gave this element where {@code expected} was due. */
   void onChainElement(Address channel, long expected, Address owner, long sequence) {}

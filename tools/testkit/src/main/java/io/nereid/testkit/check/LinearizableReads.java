@@ -31,13 +31,16 @@ final class LinearizableReads extends Invariant {
   }
 
   @Override
-  void onPendingState(ReadStart start, Transfer terms) {
+  void onPendingState(ReadStart start, Transfer terms, boolean isFinalityUnknown) {
     long ordinal = history.getChannel(terms.sender()).finalOrdinals.get(terms.sequence());
     require(
         ordinal == 0 || ordinal > start.finalCount(),
-        "a read of %s returned state %d as pending after a client held its receipt",
+        "a read of %s returned state %d as pending after a client held its receipt, %s",
         start.channel(),
-        terms.sequence());
+        terms.sequence(),
+        isFinalityUnknown
+            ? "with nereid-finality: unknown outside any fault"
+            : "without nereid-finality: unknown");
   }
 
   @Override

@@ -390,6 +390,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void pendingReadViolationReportsTheFinalityLabel() {
+    HistoryFixture fixture = new HistoryFixture();
+    Submission payment = fixture.completePayment();
+
+    fixture.readAsPending(payment, true);
+    fixture.readAsPending(payment, false);
+
+    assertThat(fixture.checker.finish())
+        .extracting(Violation::description)
+        .anyMatch(it -> it.endsWith("with nereid-finality: unknown outside any fault"))
+        .anyMatch(it -> it.endsWith("without nereid-finality: unknown"));
+  }
+
+  @Test
   void transferTableKeepsFlagsWhenItGrows() {
     Random random = new Random(1);
     TransferTable table = new TransferTable();
