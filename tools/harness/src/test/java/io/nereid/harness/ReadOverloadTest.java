@@ -2,8 +2,10 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
 import io.nereid.runtime.http.HttpRequest;
@@ -19,14 +21,19 @@ import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Watchtowers with slow storage and no cache, which are asked for more than they can read. */
 class ReadOverloadTest {
@@ -220,6 +227,56 @@ class ReadOverloadTest {
             .toList();
 
     assertThat(responses).allMatch(response -> cluster.await(response).status() == 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/states", "/credits"})
+  void leaderFetchesABoundedNumberOfLargePages(String suffix) {
+    NodeId leader = cluster.waitForLeader(0);
+    Account recipient = new Account(cluster, 0, 0);
+    cluster.await(
+        alice.sendBatch(leader, alice.signPipeline(Collections.nCopies(200, recipient), 1)));
+    Account owner = suffix.equals("/states") ? alice : recipient;
+    HttpRequest largePage = owner.createRead(suffix, Map.of("limit", "1000"), owner.key, null);
+    HttpRequest smallPage = owner.createRead(suffix, Map.of("limit", "10"), owner.key, null);
+    Set<Long> queryIds = new HashSet<>();
+    network.dropMessages(
+        message ->
+            message
+                .decode(QueryTopics.REQUESTS)
+                .filter(it -> getPageLimit(it.query()) == 1_000)
+                .map(
+                    request -> {
+                      queryIds.add(request.requestId());
+                      return true;
+                    })
+                .orElse(false));
+
+    List<CompletableFuture<HttpResponse>> responses =
+        Stream.generate(() -> cluster.send(leader, largePage, Duration.ofSeconds(10)))
+            .limit(256)
+            .toList();
+    simulation.runFor(Duration.ofMillis(100));
+
+    // 20 pages of 200 records fit the bound of 4,096.
+    assertThat(queryIds).hasSize(20);
+    assertThat(cluster.fetch(leader, smallPage).status()).isEqualTo(200);
+    assertThat(responses.stream().map(cluster::await))
+        .filteredOn(it -> it.status() == ErrorCode.OVERLOADED.getHttpStatus())
+        .hasSize(236);
+    network.heal();
+    for (int index = 0; index < 25; index++) {
+      assertThat(cluster.fetch(leader, largePage).status()).isEqualTo(200);
+    }
+  }
+
+  /** Returns 0 unless {@code query} reads a page. */
+  private static int getPageLimit(QueryTopics.Query query) {
+    return switch (query) {
+      case QueryTopics.States(PageQuery page, _) -> page.limit();
+      case QueryTopics.Credits(PageQuery page, _) -> page.limit();
+      default -> 0;
+    };
   }
 
   private static List<HealthCheck> listFailedChecks(SimulatedMetrics metrics) {

@@ -45,6 +45,18 @@ public final class ZoneReads {
   private static final int MAX_OPEN_LOOKUPS = 2_048;
 
   /**
+   * Of the large pages that await the watchtowers. A read is admitted before its size is known, so
+   * hundreds of full pages could otherwise arrive at once (journal/client-loop.md).
+   */
+  private static final int MAX_FETCHED_RECORDS = 4_096;
+
+  /** A page of at most this many records is always fetched, since payments need such pages. */
+  private static final int MAX_SMALL_PAGE_RECORDS = 64;
+
+  private static final ApiError TOO_MANY_PAGES =
+      ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many large pages are being read", 100);
+
+  /**
    * Clients date transfers by the time in a view, and the next leader is bound only by the last
    * block's. If this leader's clock is ahead, a later date would block the channel until it
    * arrives.
@@ -62,6 +74,7 @@ public final class ZoneReads {
   private final RevokedDelegates revoked;
   private final OpenReplies replies;
   private final OpenReplies lookups = new OpenReplies();
+  private int fetchedRecordCount;
 
   ZoneReads(
       ZoneContext context,
@@ -254,13 +267,12 @@ public final class ZoneReads {
       reply.succeed(new StatePage(List.of(), view.sequence()));
       return;
     }
-    context
-        .watchtowers()
-        .queryStates(
-            query,
-            new KnownHead(view.blockHeight(), view.sequence()),
-            priority,
-            bindHistory(reply, page -> pendingDebits.resolvePage(page, priority, reply)));
+    KnownHead head = new KnownHead(view.blockHeight(), view.sequence());
+    this.<StatePage>fetchPage(
+        query,
+        view.sequence(),
+        reply.continueWith(page -> pendingDebits.resolvePage(page, priority, reply)),
+        callback -> context.watchtowers().queryStates(query, head, priority, callback));
   }
 
   private void queryCredits(ChannelView view, PageQuery query, Reply<CreditPage> reply) {
@@ -268,23 +280,38 @@ public final class ZoneReads {
       reply.succeed(new CreditPage(List.of(), view.creditSequence()));
       return;
     }
-    context
-        .watchtowers()
-        .queryCredits(
-            query,
-            new KnownHead(view.blockHeight(), view.creditSequence()),
-            bindHistory(reply, reply::succeed));
+    KnownHead head = new KnownHead(view.blockHeight(), view.creditSequence());
+    fetchPage(
+        query,
+        view.creditSequence(),
+        reply,
+        callback -> context.watchtowers().queryCredits(query, head, callback));
   }
 
-  private <T> Consumer<@Nullable T> bindHistory(Reply<?> reply, Consumer<T> callback) {
-    return loop.bind(
-        result -> {
-          if (result == null) {
-            reply.fail(HISTORY_UNAVAILABLE);
-          } else {
-            callback.accept(result);
-          }
-        });
+  /** Runs {@code sendQuery}, unless the page exceeds {@link #MAX_FETCHED_RECORDS}. */
+  private <T> void fetchPage(
+      PageQuery query,
+      long headSequence,
+      Reply<T> reply,
+      Consumer<Consumer<@Nullable T>> sendQuery) {
+    // A wallet needs a lookup before it can pay, and most match few records.
+    long maxCount = query.isLookup() ? 0 : Math.min(query.limit(), headSequence - query.from() + 1);
+    int recordCount = maxCount > MAX_SMALL_PAGE_RECORDS ? (int) maxCount : 0;
+    if (fetchedRecordCount + recordCount > MAX_FETCHED_RECORDS) {
+      reply.fail(TOO_MANY_PAGES);
+      return;
+    }
+    fetchedRecordCount += recordCount;
+    sendQuery.accept(
+        loop.bind(
+            page -> {
+              fetchedRecordCount -= recordCount;
+              if (page == null) {
+                reply.fail(HISTORY_UNAVAILABLE);
+              } else {
+                reply.succeed(page);
+              }
+            }));
   }
 
   private ChannelView createView(Address address) {
