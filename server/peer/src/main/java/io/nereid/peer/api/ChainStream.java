@@ -4,10 +4,14 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.codec.Codec;
+import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
@@ -57,7 +61,13 @@ public final class ChainStream {
 
     /** Appends the JSON of a record that this source pushed or read. It runs on any thread. */
     default void writeRecord(Encoder out, Object record) {
-      out.writeRaw(Json.encode(record));
+      if (record instanceof CreditRecord credit) {
+        // Jackson allocates several times the output, and a merchant's streams read many credits.
+        byte[] encoded = Codec.of(CreditRecord.class).encode(credit);
+        JsonTranscoder.transcode(CreditRecord.class, new Decoder(encoded), out);
+      } else {
+        out.writeRaw(Json.encode(record));
+      }
     }
   }
 
