@@ -82,6 +82,23 @@ One trace of 3,000 payments a second, with 8 s of each kind, on 16 zones that sh
 - **Shedding before parsing was lost at first.** The flag that the client loop reads does not see the calls that still wait in the inbox. A batch now waits behind them unparsed.
 - **The first bound on unread blocks stopped all rounds**, and its test sealed the zone.
 
+## Slow clients
+
+`chaos --scenario slow-clients --zones 2 --seconds 15` took a leader to 2.2 GiB after the split, against 0.9 to 1.1 before and a limit of 1. The heap options of a replica with one zone had not changed.
+Two histograms showed 65 MB of live byte arrays and no other class above 7 MB. The leader allocated 5.1 GB in 14 s, 4.5 of them for pages and streams, and the collector fell behind.
+A read cost 1 until its page arrived, so nothing bounded the records being fetched. Why the split made that worse was not measured; the client loop has its own workers.
+
+| Build, on 4 shared CPUs | Peak of each run, MiB | Allocated in 14 s, GB |
+| --- | --- | --- |
+| Before | 1,328; 1,435, both with a profiler or histograms | 5.1 |
+| At most 4,096 records of large pages being fetched | 990 | Not measured |
+| Also a stream's credits through the transcoder, on a busy machine | 1,004; 920; 1,168; 905; 1,014; 933; 858; 974 | 1.6 |
+| The same, as the machine's load fell | 1,141; 1,373; 1,330 | 2.2 |
+
+**The limit is still missed.** No run with the bound missed the 3 s for a payment or the status request; the longest wait was 2.5 s.
+The heap's target of 560 MiB and about 270 MiB outside the heap leave 200 MiB. A young collection started only at 500 MiB and took up to 2.2 s, while the heap grew.
+Untried: a lower target, refusing a page before its fetch while unsent responses are at their limit, and avoiding Netty's heap copy of a large response's composite buffer (8 to 10% of the allocation).
+
 ## What stands in the way
 
 | Target | Now | Why |
