@@ -31,3 +31,20 @@ Two runs with 4 zones, twelve processes and the generator on four shared cores h
 | 1,000 | 603 to 36,447 | 11.2, 11.4, 12.0 | 5.6, 6.2, 12.9 | 7.0, 8.5, 9.7 |
 
 In all but one case payments resumed within 1.2 s of the node's readiness, and in that one after 3.7 s. The rest is its start and catch-up. The scenario has not run at full size.
+
+## On separate machines
+
+One model-run run of 1b005efe on the [full-size machines](where-the-time-goes.md), at 20,000 wallet payments a second with 250,000 merchants. A site with 3 servers, 3 watchtowers, 5 of the 16 gateway machines and a copy of the ledger was cut off silently for 25 s.
+The rate was two thirds of the peak, because eleven gateway machines cannot carry more. Whether that copy led the ledger was not recorded.
+
+| Seconds | Final a second | p50 of each second, ms | p99 of each second |
+| --- | --- | --- | --- |
+| The 22 before | 20,000 | 51 to 65 | 142 to 471 ms |
+| The 25 without the site | 10,900 to 17,900 | 231 to 1,028 | 19 to 32 s |
+| The first 20 after its return | 9,800 to 37,400 | Up to 4,700 | Falling from 19 s to 0.6 s |
+| The last 23 | 20,000 | 66 to 106 | 184 to 507 ms |
+
+The longest stall of any zone was 788 ms, within the bound of 1 s. Of 1.8 million payments 1,836 expired unpaid, and every receipt and balance was right.
+
+**The p99 bound is missed by a factor of 100.** The slowest 1% of the payers waited 12.8 s for their connection, and under 0.2 s in the zones. So the limit is at the edge: the remaining gateways took 1,800 visits a second each, near their usual peak,
+beside the reconnecting streams and repeated connections. No machine was sampled during the fault, so that cause is inferred. A stream also notices a silent gateway only after 42 s, which is longer than the fault lasted.

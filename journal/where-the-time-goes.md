@@ -102,3 +102,64 @@ That includes the wait for every thread to reach the safepoint, which a deschedu
 4. Watchtowers' CPU rose from 266 to 312 µs over the three runs as the history grew, mostly on history's blocking threads.
 
 **Next, in the order of that evidence:** fewer packets and less CPU for each visit; admission that sees the machine's and not only the loop's saturation; moving the gateways' calls and the receipts off the leader's loop; references in place of repeated headers and proofs in the block log.
+
+## Commit de0f602c
+
+This has the [client loop](client-loop.md), the [packed block log](block-log.md), admission of the newest connection first, and JSON without Jackson. The machines are as above, with three copies of the ledger.
+The reference ran on them afterwards: a p50 of 30 to 38 ms, and a p99 of 76, 72, 100, 91 and 93 ms, whose median is **91 ms**. So these hosts were noisier than b3603db9's. Every receipt and balance was right in each run.
+
+| Run | Expired, of 5.4 million | p50; p99; p99.9, ms | Payers' p50; p99 | Hot merchant's p50; p99 | CPU of gateways; zones; watchtowers, µs | Generator, µs | Zones'; watchtowers' KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **The limit** | | 18 | | | 245 in all | | |
+| 1, on a new network | 1 | 104; 14,287; 18,629 | 84; 462 | 227; 18,252 | 726; 425; 283 | 1,643 | 5.1; 5.4 |
+| 2 | 1 | 111; 628; 2,816 | 91; 495 | 196; 747 | 726; 417; 335 | 1,664 | 5.2; 5.3 |
+| 3 | 3 | 87; 666; 1,954 | 70; 461 | 144; 1,227 | 728; 403; 390 | 1,681 | 6.1; 6.2 |
+
+The median fell from 8 times the limit to 5 or 6, and a new network no longer stays overloaded. **The p99 did not improve.** The p99.9 and the history reads' p99 are worse, since a gateway that paces now resets connections and refuses pages, and clients back off.
+The rest of this section describes run 2.
+
+| Stage of the payer's wait, ms | Limit | p50 | p99 | Mean | Mean of the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| The generator's lateness | 0 | 0.2 | 30 | 2.0 | 39 |
+| A connection that was not ready | 0 | 0 | 140 | 11.2 | **981** |
+| Between wallet and gateway | 2.3 | 12.0 | 122 | 20.5 | 86 |
+| The gateway, and its round trip to the leader | 2.3 | 13.1 | 118 | 21.0 | 58 |
+| Waiting for a round | 0 | 5.3 | 32 | 6.1 | 13 |
+| Verify | 0 | 1.3 | 33 | 3.2 | 10 |
+| Commit | 2.8 | 6.7 | 46 | 9.1 | 16 |
+| Release | 2.8 | 9.8 | 69 | 14.0 | 24 |
+| The recipient's zone, and the link | 7.9 | 27.5 | 198 | 33.7 | 63 |
+| Signing and the receipt's verification | 0.1 | 0.4 | 20 | 1.4 | 15 |
+
+| The median machine, cores | Product | Tunnel and kernel | Other tenants (worst machine) | Idle | Threads waiting for a core | Disk busy | Packets a second | Round trip, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Zone server | 1.44; its busiest loop 0.40 | 0.74 | 0.65 (1.81) | 1.17 | **1.60** | 22% | 8,800 | 2.9 |
+| Watchtower | 1.16; its acceptor 0.30 | 0.76 | 0.32 (2.05) | 1.76 | 0.80 | 27% | 2,300 | 2.4 |
+| Gateway | 1.33 | 1.17 | 0.55 (1.96) | 0.95 | **1.31** | | 35,900 | **5.0**; 20 at the worst |
+| Generator, 6 cores | 1.22 | 1.05 | 0.66 (3.84) | 3.07 | 0.17 | | 16,100 | 2.1; 20 at the worst |
+
+The tunnel's column is what the other medians leave. Of 1,609 safepoints on servers and watchtowers, 188 took over 2 ms, and the longest 53 ms.
+
+**Why the last were last**
+
+1. **They waited for a connection.** Gateways reset 1,500 connections a second, and a visit that meets several resets misses its scheduled send. The five expired payments are probably of this kind; they were not traced.
+2. **The busiest merchant verifies 50 to 130 ms after its payers** at the median, although its credit leaves the leader first. In run 1 it fell 18 s behind for 45 s. Its gateway and its generator were not separated.
+3. **Machines with an idle core still have 1.3 to 1.6 threads waiting for one**, and a bare round trip has a p99 of 17 to 28 ms. The second loop relieved the leader's, but barely lowered a server's total.
+4. **Watchtowers' CPU grows with the history**, by 50 µs in each run and mostly on history's blocking threads. One of them reached 4 GiB in run 3.
+
+At a third of this size on quiet hosts, the same load for each machine gave a p50 of 40 to 55 ms in single runs. So much of the rest probably comes from the slowest of 34 machines, and from 32 gateways and 9 groups that all talk to each other.
+
+**A worse run on the way.** Commit 41cb8430 paced connections by the gateway's queueing delay. With 3 million shoppers, on hosts whose reference had a p99 of 224 ms, 91% of the payments became final in 31 of the 32 shards' reports, with a median of 1.5 s. That pacing is deleted.
+
+**Sites 10, 20 and 30 ms apart**, one run of 60 s: all final, with a p50 of 170 and a p99 of 956 ms. A commit and a release took 23 ms each. Elections were not counted.
+
+**One 32-core machine**, at 10,000 wallet payments a second with 48 zones, 2 million shoppers and 100,000 merchants. The commits alternated, and other tenants disturbed the first pair. Neither sustains the rate: the generator dropped the rest.
+
+| Commit | Final | p50, ms | Servers, µs | Generator, µs | Written, KB |
+| --- | --- | --- | --- | --- | --- |
+| 38d83f2c | 34%; 69%; 70% | A miss; 771; 783 | 3,099; 1,989; 1,966 | 2,680; 2,004; 2,000 | 17.4; 16.6; 17.8 |
+| de0f602c | 62%; 78%; 81% | 933; 396; 405 | 2,050; 1,743; 1,680 | 1,955; 1,755; 1,714 | 11.0; 10.2; 10.6 |
+
+b3603db9 had completed 83 to 93% on another day's machine, against 71 to 76% for 38d83f2c, so this row has not improved since. Here about 100,000 visits of each run tried a second gateway, which only adds load when all share the cores.
+
+**Next, in the order of that evidence:** a refused connection that costs the visit less, or gateways with more margin; the busiest merchant's stream; less CPU and fewer threads on zone servers; the history's growing cost.
