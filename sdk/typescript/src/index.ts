@@ -26,6 +26,7 @@ export type { InvoiceState } from './merchant/invoice-state.js';
 export type { WebhookEvent, WebhookRequest } from './merchant/webhook.js';
 export type { ChannelView, ErrorCode } from './protocol/api-types.js';
 export type { AuditExpectation, AuditResult, Liabilities, ZoneAudit } from './protocol/audit.js';
+export { BlockEntry } from './protocol/block-types.js';
 export {
   ChannelEvidence,
   CreditRecord,
@@ -39,12 +40,23 @@ export {
 } from './protocol/channel-types.js';
 export type { ExitView } from './protocol/claims.js';
 export { type KeyOptions, SigningKey } from './protocol/ed25519.js';
-export type { ActiveGrant, Grant, GrantList, Limits } from './protocol/grant-types.js';
+export { computeTransferId } from './protocol/hashes.js';
+export type {
+  ActiveGrant,
+  ActivePolicy,
+  Grant,
+  GrantList,
+  Limits,
+  PolicyTerms,
+} from './protocol/grant-types.js';
 export { AuditProof, type Currency, Genesis, LedgerHead } from './protocol/ledger-types.js';
 export { Delegation } from './protocol/signing.js';
 export { Verifier } from './protocol/verifier.js';
+export { createFeedCursor, type FeedBlock, FeedCursor } from './service/feed.js';
+export type { ServiceClient } from './service/service-client.js';
 export type { DepositParams, DepositResult } from './wallet/deposit.js';
 export { DeviceAuthorization, type DeviceParams } from './wallet/devices.js';
+export type { LimitParams } from './wallet/grant-orders.js';
 export { IndexedDbStore } from './wallet/indexed-db-store.js';
 export {
   formatKeyFile,

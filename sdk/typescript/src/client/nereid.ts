@@ -15,6 +15,7 @@ import type { SigningKey } from '../protocol/ed25519.js';
 import { AuditProof, type Genesis } from '../protocol/ledger-types.js';
 import type { Delegation } from '../protocol/signing.js';
 import type { Verifier } from '../protocol/verifier.js';
+import { ServiceClient } from '../service/service-client.js';
 import { type RestoreOptions, restoreWallet } from '../wallet/restore.js';
 import { Wallet, type WalletOptions } from '../wallet/wallet.js';
 import { Channel } from './channel.js';
@@ -77,6 +78,11 @@ export class Nereid {
         ? options.delegation.terms.channel
         : formatAddress(options.zone, options.key.publicKey);
     return new Channel(this.#network, { ...options, address });
+  }
+
+  /** Returns the calls of a compliance key or a feed key. */
+  getService(key: SigningKey): ServiceClient {
+    return new ServiceClient(this.#network, key);
   }
 
   /** Fetches a proof of solvency from a watchtower, and verifies it. An old cut is an error, unless `epoch` names it. */

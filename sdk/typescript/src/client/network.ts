@@ -34,6 +34,8 @@ export interface ZoneNodes {
   readonly replicas: NodeGroup;
   readonly streams: NodeGroup;
   readonly watchtowers: NodeGroup;
+  /** The watchtowers without the gateways, which do not serve the feed. */
+  readonly feed: NodeGroup;
   /** Each watchtower by itself, directly and through the gateways, for reads that need no quorum. */
   readonly singleWatchtowers: readonly SingleWatchtower[];
 }
@@ -185,6 +187,7 @@ export class Network {
         zone,
         this.#hedging,
       ),
+      feed: this.#createGroup(() => topology.listWatchtowerUrls(zone), zone),
       singleWatchtowers: WATCHTOWER_INDICES.flatMap((index) =>
         [() => topology.listWatchtowerUrls(zone).slice(index, index + 1), () => topology.listGatewayUrls()]
           .slice(0, hasGateways ? 2 : 1)

@@ -74,6 +74,11 @@ export class ByteReader {
     return this.#view.getUint8(this.#advance(1));
   }
 
+  /** Returns the next byte without consuming it, or undefined at the end. */
+  peekByte(): number | undefined {
+    return this.bytes[this.#offset];
+  }
+
   readUint32(): number {
     return this.#view.getUint32(this.#advance(4));
   }

@@ -171,18 +171,15 @@ export const StateRecord = struct({
 });
 export type StateRecord = ValueOf<typeof StateRecord>;
 
-export const CreditState = struct({
-  channel: address,
-  sourceId: hash,
-  amount: u64,
-  opening: struct({
-    creditSequence: u64,
-    priorCreditHash: hash,
-    stateSequence: u64,
-    totals: Totals,
-    salt: hash,
-  }),
+export const CreditOpening = struct({
+  creditSequence: u64,
+  priorCreditHash: hash,
+  stateSequence: u64,
+  totals: Totals,
+  salt: hash,
 });
+
+export const CreditState = struct({ channel: address, sourceId: hash, amount: u64, opening: CreditOpening });
 export type CreditState = ValueOf<typeof CreditState>;
 
 export const CreditEvidence = struct({ state: CreditState, inclusion: Inclusion });

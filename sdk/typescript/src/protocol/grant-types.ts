@@ -55,7 +55,7 @@ const Usage = struct({ periodStart: u64, spent: u64 });
 export const ActiveGrant = struct({ id: hash, terms: GrantTerms, usage: Usage });
 export type ActiveGrant = ValueOf<typeof ActiveGrant>;
 
-const PolicyTerms = struct({
+export const PolicyTerms = struct({
   networkId: hash,
   channel: address,
   number: positiveU64,
@@ -63,12 +63,21 @@ const PolicyTerms = struct({
   frozen: bool,
   limits: optional(Limits),
 });
+export type PolicyTerms = ValueOf<typeof PolicyTerms>;
+
+/** A compliance key's order, which replaces a channel's policy. */
+export const PolicyOrder = struct({ terms: PolicyTerms, signature });
+
+const ActivePolicy = struct({ terms: PolicyTerms, usage: Usage });
+export type ActivePolicy = ValueOf<typeof ActivePolicy>;
+
+export const PolicyView = struct({ policy: optional(ActivePolicy) });
 
 /** A channel's grants and policy, each with the usage of its current period. No signature covers it. */
 export const GrantList = struct({
   nextNumber: positiveU64,
   grants: list(ActiveGrant),
-  policy: optional(struct({ terms: PolicyTerms, usage: Usage })),
+  policy: optional(ActivePolicy),
   zoneTime: u64,
 });
 export type GrantList = ValueOf<typeof GrantList>;

@@ -72,6 +72,26 @@ export const hashGrantLeaf = (grants: GrantChain): Hex =>
 const merkleNodeMessage = new Uint8Array(66);
 merkleNodeMessage.set([Tag.MERKLE_NODE, FORMAT_VERSION]);
 
+export const ZERO_HASH: Hex = '00'.repeat(32);
+
+function hashMerkleNode(left: Uint8Array, right: Uint8Array): Uint8Array {
+  merkleNodeMessage.set(left, 2);
+  merkleNodeMessage.set(right, 34);
+  return sha256(merkleNodeMessage);
+}
+
+/** Returns the root of the tree of all `leaves`. */
+export function computeTreeRoot(leaves: readonly Hex[]): Hex {
+  let level: Uint8Array[] = leaves.map((leaf) => hexToBytes(leaf));
+  while (level.length > 1) {
+    level = level.flatMap((left, index, nodes) => {
+      const right = nodes[index + 1];
+      return index % 2 === 1 ? [] : [right ? hashMerkleNode(left, right) : left];
+    });
+  }
+  return level[0] ? encodeHex(level[0]) : ZERO_HASH;
+}
+
 /** Returns the root that `leaf` and the inclusion's path yield. */
 export function computeMerkleRoot(leaf: Hex, { block, index, path }: Inclusion): Hex {
   let width = block.header.entryCount;
@@ -85,10 +105,8 @@ export function computeMerkleRoot(leaf: Hex, { block, index, path }: Inclusion):
     if ((index ^ 1) >= width) continue;
     const sibling = path[siblingCount++];
     requireEvidence(sibling?.length === 64, 'the Merkle path lacks a hash');
-    const isRightChild = (index & 1) === 1;
-    merkleNodeMessage.set(node, isRightChild ? 34 : 2);
-    merkleNodeMessage.set(hexToBytes(sibling), isRightChild ? 2 : 34);
-    node = sha256(merkleNodeMessage);
+    const other = hexToBytes(sibling);
+    node = (index & 1) === 1 ? hashMerkleNode(other, node) : hashMerkleNode(node, other);
   }
   requireEqual('the length of the Merkle path', path.length, siblingCount);
   return encodeHex(node);

@@ -11,8 +11,10 @@ export const Tag = {
   INITIAL_STATE: 0x04,
   CREDIT_STATE: 0x05,
   HOME_KEY: 0x09,
+  SPLIT: 0x0b,
   GRANT: 0x0c,
   GRANT_REVOCATION: 0x0d,
+  POLICY_ORDER: 0x0e,
 
   BLOCK_HEADER: 0x10,
   BOOKS: 0x11,
@@ -38,6 +40,7 @@ export const Tag = {
   ABSENCE_ATTESTATION: 0x45,
   DATED_ORDER: 0x51,
   TOPOLOGY: 0x70,
+  SERVICE_TOKEN: 0x72,
 } as const;
 export type Tag = (typeof Tag)[keyof typeof Tag];
 

@@ -85,3 +85,13 @@ export async function signReadRequest(
   const signature = await key.sign(encodeMessage(Tag.READ_REQUEST, ReadRequest, request));
   return `Nereid ${encodeHex(encodeVersioned(ReadAuthorization, { request, signature, delegation }))}`;
 }
+
+const ServiceTokenTerms = struct({ networkId: hash, key: publicKey, expiresAt: u64 });
+const ServiceToken = struct({ terms: ServiceTokenTerms, signature });
+
+/** Returns the value of the `Authorization` header of a compliance key or a feed key. */
+export async function signServiceToken(key: SigningKey, networkId: Hex, expiresAt: bigint): Promise<string> {
+  const terms = { networkId, key: key.publicKey, expiresAt };
+  const signature = await key.sign(encodeMessage(Tag.SERVICE_TOKEN, ServiceTokenTerms, terms));
+  return `Nereid-Service ${encodeHex(encodeVersioned(ServiceToken, { terms, signature }))}`;
+}

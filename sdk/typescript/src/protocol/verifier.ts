@@ -119,6 +119,12 @@ export class Verifier {
     await this.#verifyInclusion(parseAddress(transfer.sender).zone, leaf, inclusion);
   }
 
+  /** Proves that `zone` signed the header, with a key that still counts for it. */
+  async verifyBlockHeader(zone: number, block: SignedHeader): Promise<void> {
+    await this.#verifyHeader(zone, block);
+    await this.#zoneKeys.requireUsable(block.header);
+  }
+
   /** Proves that nobody has removed a match from the answer to `query`. The caller verifies the records. */
   async verifySearch(query: SearchQuery, { records, headSequence, proof }: SignedSearch): Promise<void> {
     const { zone } = parseAddress(query.channel);
@@ -260,8 +266,7 @@ export class Verifier {
 
   async #verifyInclusion(zone: number, leaf: Hex, inclusion: Inclusion): Promise<void> {
     requireEqual('the Merkle root', computeMerkleRoot(leaf, inclusion), inclusion.block.header.entriesRoot);
-    await this.#verifyHeader(zone, inclusion.block);
-    await this.#zoneKeys.requireUsable(inclusion.block.header);
+    await this.verifyBlockHeader(zone, inclusion.block);
   }
 
   async #verifyHeader(zone: number, { header, signature }: SignedHeader): Promise<void> {

@@ -27,7 +27,9 @@ export class DebitIndex {
   addDebit(debit: PaymentKey & { sequence: bigint }): void {
     if (debit.sequence !== this.#indexedSequence + 1n || debit.sequence > MAX_INDEXED_SEQUENCE) return;
     this.#indexedSequence = debit.sequence;
-    this.#sequenceByKey.set(formatPaymentKey(debit), debit.sequence);
+    // The first debit of a key is its payment. A grantee can sign a later one.
+    const key = formatPaymentKey(debit);
+    if (!this.#sequenceByKey.has(key)) this.#sequenceByKey.set(key, debit.sequence);
   }
 
   /** Returns, for each payment, its debit if one exists up to `headSequence`. */

@@ -9,7 +9,7 @@ export interface SearchResult {
   readonly headSequence: bigint;
 }
 
-/** Asks a node for the debit that paid `reference` to `recipient`, under each spelling of the reference. */
+/** Asks a node for the first debit that paid `reference` to `recipient`, under each spelling of the reference. */
 export async function searchDebit(
   debits: Chain<Debit>,
   { recipient, reference }: PaymentKey,
@@ -32,8 +32,9 @@ export async function searchDebit(
       }
     }),
   );
-  return (
-    results.find(({ debit }) => debit) ??
-    results.reduce((lowest, result) => (result.headSequence < lowest.headSequence ? result : lowest))
+  const matches = results.filter(({ debit }) => debit);
+  const getSequence = ({ debit, headSequence }: SearchResult) => debit?.sequence ?? headSequence;
+  return (matches.length > 0 ? matches : results).reduce((lowest, result) =>
+    getSequence(result) < getSequence(lowest) ? result : lowest,
   );
 }

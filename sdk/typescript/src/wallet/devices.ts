@@ -3,16 +3,9 @@ import { verifyWhenConfirmed } from '../client/confirmation.js';
 import { hasErrorCode } from '../client/http.js';
 import type { Network } from '../client/network.js';
 import { parseAddress } from '../encoding/address.js';
-import { checkField, type Codec, struct, type ValueOf } from '../encoding/codec.js';
-import { type Hex, positiveU64, u32 } from '../encoding/primitives.js';
-import {
-  describeValue,
-  InputError,
-  NereidError,
-  requireEqual,
-  requireEvidence,
-  ZoneSealedError,
-} from '../errors.js';
+import { checkField, struct, type ValueOf } from '../encoding/codec.js';
+import { type Hex, u32 } from '../encoding/primitives.js';
+import { InputError, NereidError, requireEqual, requireEvidence, ZoneSealedError } from '../errors.js';
 import { GrantEvidence } from '../protocol/channel-types.js';
 import { type SigningKey, verifySignature } from '../protocol/ed25519.js';
 import { listGrantSignatures } from '../protocol/grant-rules.js';
@@ -25,14 +18,13 @@ import {
   GrantRevocationTerms,
   GrantTerms,
   labelText,
-  type Limits,
 } from '../protocol/grant-types.js';
 import { encodeMessage, Tag } from '../protocol/messages.js';
 import { Delegation, DelegationTerms, signDelegation } from '../protocol/signing.js';
+import { checkLimits, checkMillis, DAY_MILLIS, type LimitParams, postOrder } from './grant-orders.js';
 import type { PaymentLookup } from './payment-lookup.js';
 import { submitRevocation } from './revocation.js';
 
-const DAY_MILLIS = 86_400_000;
 const LOG_WINDOW_MILLIS = 300_000n;
 /** A `zone_time` is at most this far ahead of the zone's next block. */
 const ZONE_TIME_LEAD_MILLIS = 10_000n;
@@ -41,15 +33,9 @@ const ZONE_TIME_LEAD_MILLIS = 10_000n;
 export const DeviceAuthorization = struct({ version: u32, grant: Grant, delegation: Delegation });
 export type DeviceAuthorization = ValueOf<typeof DeviceAuthorization>;
 
-export interface DeviceParams {
+export interface DeviceParams extends LimitParams {
   /** The public key of the device. */
   readonly device: Hex;
-  /** The most that it pays in one period, in minor units. */
-  readonly periodLimit: bigint;
-  /** The largest payment. Default: `periodLimit`. */
-  readonly paymentLimit?: bigint;
-  /** Counted from now. Default: one day. */
-  readonly periodMillis?: number;
   /** Default: 365 days. */
   readonly expiresInMillis?: number;
   /** Its name in the owner's list, which its payees see too. */
@@ -129,9 +115,8 @@ export async function addDevice(
     const grant = { terms, signature: await key.sign(encodeMessage(Tag.GRANT, GrantTerms, terms)) };
     try {
       const { inclusion } = await postOrder(
-        parts,
-        '/v1/grants',
-        GrantChain.toJson({ grant }),
+        network,
+        { channel: channel.address, path: '/v1/grants', order: GrantChain.toJson({ grant }) },
         GrantEvidence,
         signal,
       );
@@ -170,9 +155,12 @@ export async function revokeDevice(
       };
       const signature = await key.sign(encodeMessage(Tag.GRANT_REVOCATION, GrantRevocationTerms, terms));
       await postOrder(
-        parts,
-        '/v1/grant-revocations',
-        GrantRevocation.toJson({ terms, signature }),
+        network,
+        {
+          channel: channel.address,
+          path: '/v1/grant-revocations',
+          order: GrantRevocation.toJson({ terms, signature }),
+        },
         GrantRevocation,
         signal,
       );
@@ -218,37 +206,4 @@ async function claimPayingChannel(parts: DeviceParts, signal: AbortSignal): Prom
     await otherChannels.setOwnFlag(signal);
     await claimPayingChannel(parts, signal);
   }
-}
-
-function postOrder<T>(
-  { network, channel }: DeviceParts,
-  path: string,
-  body: unknown,
-  answer: Codec<T>,
-  signal: AbortSignal,
-): Promise<T> {
-  const request = {
-    path,
-    headers: { 'content-type': 'application/json' },
-    body: JSON.stringify(body),
-    signal,
-  };
-  return network.getZone(parseAddress(channel.address).zone).replicas.fetchJson(answer, request);
-}
-
-function checkLimits({
-  periodLimit,
-  paymentLimit = periodLimit,
-  periodMillis = DAY_MILLIS,
-}: DeviceParams): Limits {
-  checkField('periodLimit', positiveU64, periodLimit);
-  if (checkField('paymentLimit', positiveU64, paymentLimit) > periodLimit)
-    throw new InputError(`${paymentLimit} is above periodLimit ${periodLimit}`, 'paymentLimit');
-  return { paymentLimit, periodLimit, periodMillis: checkMillis('periodMillis', periodMillis) };
-}
-
-function checkMillis(field: string, millis: number): bigint {
-  if (!Number.isSafeInteger(millis) || millis <= 0)
-    throw new InputError(`expected a positive integer, got ${describeValue(millis)}`, field);
-  return BigInt(millis);
 }

@@ -22,7 +22,9 @@ export class PaidKeys {
 
   /** Returns true only if no state up to `headSequence` pays `payment`. */
   excludes(payment: PaymentKey, headSequence: bigint): boolean {
-    return headSequence <= this.#countStates() && !this.digests.includes(computeDigest(payment));
+    if (headSequence > this.#countStates()) return false;
+    const offset = this.digests.indexOf(computeDigest(payment));
+    return offset < 0 || offset >= Number(headSequence) * DIGEST_LENGTH;
   }
 
   #countStates(): bigint {

@@ -159,7 +159,7 @@ export class PaymentLookup {
       } = await this.readHead([payment], signal);
       if (debit) return describeDebit(debit);
       // A concurrent read or payment may have seen a later head than this search did.
-      if (this.state.findRecord(key) || attempts.some(({ state }) => state === 'debited')) {
+      if (this.state.listRecords(key).length > 0 || attempts.some(({ state }) => state === 'debited')) {
         await sleep(10, signal, 'the search lags behind the state chain');
         continue;
       }

@@ -70,7 +70,7 @@ export class WalletState implements ChannelObserver {
   readonly attempts = new Attempts();
   readonly paidKeys = new PaidKeys();
   zoneTime: ZoneTimeSample | undefined;
-  /** The last state that this store was not waiting for, and so probably another device's. */
+  /** The last state that this store was not waiting for, and so probably another device's. It signed all later ones. */
   foreignSequence: bigint | undefined;
   hasExit = false;
   /** A ledger head with the zones' replaced keys, which saves a cold start from fetching one. */
@@ -222,10 +222,26 @@ export class WalletState implements ChannelObserver {
     if (isNewer) this.evidence = { ...this.evidence, state: record };
   }
 
-  /** Returns the stored debit that paid `key`. Only the latest debit and the pending ones are stored. */
+  /** Returns the stored debits of `key`. Only the latest debit and the pending ones are stored. */
+  listRecords(key: string): StateRecord[] {
+    return [this.evidence.state, ...this.#pending.values()].filter(
+      (record): record is StateRecord =>
+        record !== undefined && formatPaymentKey(record.state.debit.transfer.terms) === key,
+    );
+  }
+
+  /** Returns the stored debit that paid `key`, if the store proves that it is the first of that key. */
   findRecord(key: string): StateRecord | undefined {
-    return [this.evidence.state, ...this.#pending.values()].find(
-      (record) => record && formatPaymentKey(record.state.debit.transfer.terms) === key,
+    return this.listRecords(key).find((record) => this.#isFirstOfKey(record));
+  }
+
+  /** The owner's wallets and this store search before they sign. Another grantee may repeat a paid reference. */
+  #isFirstOfKey({ state }: StateRecord): boolean {
+    const { terms } = state.debit.transfer;
+    return (
+      terms.grantId === undefined ||
+      (terms.sequence > (this.foreignSequence ?? 0n) && terms.sequence <= this.sequence) ||
+      this.paidKeys.excludes(terms, terms.sequence - 1n)
     );
   }
 
@@ -237,7 +253,11 @@ export class WalletState implements ChannelObserver {
     ) => payments.set(formatPaymentKey({ recipient, reference }), { recipient, amount, reference, status });
     for (const { state, submission } of this.attempts.list())
       if (state === 'sent') addPayment('unknown', submission.transfer);
-    for (const { state } of this.listPendingRecords()) addPayment('pending', state.debit.transfer);
+    for (const { state } of this.listPendingRecords()) {
+      // No wallet signs an empty reference, and `getPayment` rejects it.
+      if (canonicalizeReference(state.debit.transfer.terms.reference) !== '')
+        addPayment('pending', state.debit.transfer);
+    }
     return [...payments.values()];
   }
 

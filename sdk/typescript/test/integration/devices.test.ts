@@ -9,9 +9,13 @@ import {
   formatSeedPhrase,
   MemoryStore,
   parseSeedPhrase,
+  ReferenceConflictError,
   SigningKey,
 } from '../../src/index.js';
 import { loadClient } from '../../src/node/index.js';
+import { Submission } from '../../src/protocol/channel-types.js';
+import { computeGrantId } from '../../src/protocol/grant-rules.js';
+import { buildTransfer, signTransfer } from '../../src/protocol/signing.js';
 import { TestCluster } from '../support/test-cluster.js';
 import { assertStatus, listEntries, openWallet, runConcurrently } from '../support/test-wallets.js';
 
@@ -62,6 +66,45 @@ test('a phone pays within its limits, and a copy is useless after a revocation f
   await assert.rejects(copy.getBalance(), /has revoked/);
   assert.deepEqual((await restored.listGrants()).grants, []);
   assert.equal(await restored.getBalance(), 989n);
+});
+
+test("a stolen device's repeat of a paid reference does not replace the payment", async () => {
+  const [ownerKey, key] = [SigningKey.generate({ homeZone: 0 }), SigningKey.generate()];
+  const owner = await openWallet(cluster, { key: ownerKey, balance: 1000n });
+  const shop = await openWallet(cluster, { zone: 1 });
+  const device = await owner.addDevice({ device: key.publicKey, periodLimit: 100n });
+  const payment = { recipient: shop.address, amount: 500n, reference: 'rent' };
+  const rent = await owner.pay(payment);
+  assertStatus(rent, 'final');
+  const { terms } = rent.debit.transfer;
+  const unsigned = buildTransfer(
+    {
+      ...terms,
+      amount: 1n,
+      sequence: 2n,
+      priorStateHash: terms.nextStateHash,
+      grantId: computeGrantId(device.grant.terms),
+    },
+    { debitTotal: 501n, creditTotal: 0n, depositTotal: 1000n },
+  );
+  const response = await fetch(`${(await cluster.waitForLeader(0)).url}/v1/transfers`, {
+    method: 'POST',
+    headers: { 'content-type': 'application/json' },
+    body: JSON.stringify(Submission.toJson(await signTransfer(key, unsigned, { grant: device.grant }))),
+  });
+  assert.match(await response.text(), /"status":"final"/);
+  const restore = () => nereid.restoreWallet({ key: ownerKey, store: new MemoryStore() });
+
+  for (const wallet of [owner, await restore(), await openDevice(key, device)]) {
+    assert.equal(await wallet.getBalance(), 499n);
+    for (const result of [await wallet.getPayment(payment), await wallet.pay(payment)])
+      assert.deepEqual(result, { ...rent, duplicate: true });
+    await assert.rejects(wallet.pay({ ...payment, amount: 1n }), ReferenceConflictError);
+  }
+  // A batch scans the chain instead of searching it.
+  const scanner = await restore();
+  for (const result of await runConcurrently(8, () => scanner.pay(payment)))
+    assert.deepEqual(result, { ...rent, duplicate: true });
 });
 
 test('a grant counts as the first payment of a key without a home zone', async () => {
