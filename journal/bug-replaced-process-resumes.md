@@ -13,12 +13,20 @@ or if B was cut off between its reply to Y and Y's next message. Refusing X as s
 **Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), which both peers sync and every message carries. X is refused, and starts its log again with a higher number.
 
 **Limit.** X may hold a record of B that B has since withdrawn at Y. If B then loses its disk and reaches only the resumed X, it joins by that record, and the two lose commits.
-Before records, B needed the third replica, which refuses X, so this narrows the fault model: a replaced process now counts as the faulty one until it has ended.
-A revocation helps only where it is installed, since B's empty disk has lost the fetched one.
+Before records, B needed the third replica, which refuses X. A revocation did not help, since B's empty disk had lost the fetched one. So a forgotten X and any later disk loss were enough.
 
-A holder drops its records after a pause of 5 s, which covers a paused X if its monotonic clock ran on. An X that was only cut off sees the same as a holder whose two peers are down, so no rule can cover it.
-`PartialFailureTest.isolatedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin` is expected to fail.
+| Option | Verdict |
+| --- | --- |
+| A holder drops its records after a pause of 5 s | Built. It covers a paused X if its monotonic clock ran on |
+| The runbook installs the revocation in the peers' directories | Used at first. Safety then depended on a manual step |
+| Records expire while their holder hears no peer | Rejected on paper. A withdrawal at a new process would have to wait out the expiry, which rests on clocks, and a slow restart would stop the zone |
+| **A process joins beside one peer only after two watchtowers of a zone have reported no higher revision than its own** (`RevocationFetch`) | Built. It costs no zone any availability, since none pays without two watchtowers |
 
-**Tests.** `OverlappingProcessesTest`, `MembershipTest` and `RandomMembershipTest`.
+The first draft took such a reply without its record. After the third replica's reply, the process would then have joined without inheriting the exclusion, and left a stale record behind. The whole reply is now ignored.
+
+**Open: a clone with X's certificate.** An X that was only cut off sees the same as a holder whose two peers are down, and nothing revokes it.
+`PartialFailureTest.clonedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin` is expected to fail.
+
+**Tests.** `OverlappingProcessesTest`, `PartialFailureTest`, `TopologyGossipTest`, `MembershipTest` and `RandomMembershipTest`.
 
 **Cost.** 20 bytes a message, and a sync on each replica when one of them is restarted.

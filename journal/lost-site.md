@@ -30,7 +30,22 @@ Two runs with 4 zones, twelve processes and the generator on four shared cores h
 | 200 | 951 to 19,014 | 4.4, 6.9, 8.1 | 3.8, 5.0, 7.4 | 4.7, 5.4, 8.5 |
 | 1,000 | 603 to 36,447 | 11.2, 11.4, 12.0 | 5.6, 6.2, 12.9 | 7.0, 8.5, 9.7 |
 
-In all but one case payments resumed within 1.2 s of the node's readiness, and in that one after 3.7 s. The rest is its start and catch-up. The scenario has not run at full size.
+In all but one case payments resumed within 1.2 s of the node's readiness, and in that one after 3.7 s. The rest is its start and catch-up. 
+### With real power losses
+
+The question: do the bounds hold when a virtual machine's disk drops its unsynced writes, and the returning site has cores of its own? One model-run run of 79287051 had three sites, each with a zone server, a watchtower and a gateway of 4 cores, and a copy of the ledger.
+Its 16 zones had 520,000 channels, and batching clients offered 10,000 payments a second, which is one triple's share of the peak. The first site was cut off for 113 s. It did not have the ledger's leader.
+
+| Event | Without payments | Backlog cleared after | p99 of each second |
+| --- | --- | --- | --- |
+| None | | | 49 to 106 ms, and once 266 |
+| The site goes silent | No whole second | 2 s | 709 and 266 ms, then 65 to 122 |
+| A second site's server loses power | 10 s | Not before the next fault, 25 s later | |
+| Its watchtower does | 9 s | 15 s | |
+| Both do, and the server's disk is emptied | 12.5 s | 23 s | |
+| The first site returns | None | | 224 and 369 ms, then 81 to 188, and 471 ms 39 s after the return |
+
+Each pause includes 2.5 s until the process was started, without a class archive. The longest stall of any zone was 14.5 s. Of 2.0 million payments, 36 expired unpaid. Every receipt and balance was right.
 
 ## On separate machines
 

@@ -113,6 +113,7 @@ final class HostedNode {
         NettyEventLoop.start(
             nodeCount == 1 ? "node" : "node" + index, workerCount, NodeProcess::halt);
     network = new NettyNetwork(loop, credentials, description.topology(), health.networkId);
+    network.setHasCurrentRevocations(false);
     AcceptorEnvironment acceptor = openReleaseLane(workerCount);
     boolean isReplica = self.name().role() == NodeId.Role.ZONE;
     NettyEventLoop httpLoop =
@@ -175,6 +176,9 @@ final class HostedNode {
     gossip =
         loop.call(
             () -> TopologyGossip.start(environment, topologyStore, newest, this::applyNetwork));
+    if (isReplica || self.name().role() == NodeId.Role.LEDGER) {
+      loop.execute(() -> gossip.fetchRevocations(() -> network.setHasCurrentRevocations(true)));
+    }
     String bindAddress =
         Objects.requireNonNullElse(
             settings.bindAddress(), Hosts.isLoopback(self.host()) ? self.host() : "0.0.0.0");

@@ -237,6 +237,9 @@ final class PeerSessions {
   }
 
   private void receiveReply(NodeId peer, Message.ProbeReply reply) {
+    if (mayCarryWithdrawnRecord(peer, reply)) {
+      return; // Not taken without its record, since a process that joins must inherit it.
+    }
     guard.recordReply(peer, reply);
     listener.onMessage(peer, reply);
     boolean joins = membership.receiveReply(members.indexOf(peer), reply.heldRecord());
@@ -247,6 +250,17 @@ final class PeerSessions {
     if (peers.stream().allMatch(it -> membership.hasReplied(members.indexOf(it)))) {
       guard.dropRecord();
     }
+  }
+
+  /**
+   * A replaced process may hold a record that this replica has withdrawn at its successor. The
+   * third replica's reply or the revocation exposes such a process.
+   */
+  private boolean mayCarryWithdrawnRecord(NodeId peer, Message.ProbeReply reply) {
+    return reply.heldRecord() != null
+        && !membership.isJoined()
+        && !membership.hasReplied(members.indexOf(getThird(peer)))
+        && !env.network().hasCurrentRevocations();
   }
 
   private void receiveRelayed(NodeId author, Message.RelayRequest request) {

@@ -34,7 +34,7 @@ class OverlappingProcessesTest extends RunningGroupFixture {
     spare.pause();
     runBesideOnePeer(follower, leader);
     follower.crash();
-    commitIfAccepted(spare, otherFollower);
+    assertRefusedBesideOnePeer(spare, otherFollower);
     spare.crash();
 
     assertRestartKeepsCommits(follower, leader);
@@ -46,7 +46,7 @@ class OverlappingProcessesTest extends RunningGroupFixture {
     spare.crash();
     leader.restart();
     runBesideOnePeer(follower, leader);
-    commitIfAccepted(follower, leader);
+    assertRefusedBesideOnePeer(follower, leader);
     follower.crash();
 
     assertRestartKeepsCommits(spare, otherFollower);
@@ -95,13 +95,19 @@ class OverlappingProcessesTest extends RunningGroupFixture {
   }
 
   private void commitBesideOnePeer(Host host, Host peer) {
-    commitIfAccepted(host, peer);
+    isolateOtherPeer(peer);
+    runWithAddress(host);
     group.waitForCommands(10);
   }
 
-  private void commitIfAccepted(Host host, Host peer) {
+  /** A later process has run, so {@code host} needs both peers again and commits nothing. */
+  private void assertRefusedBesideOnePeer(Host host, Host peer) {
     isolateOtherPeer(peer);
     runWithAddress(host);
+    int commandCount = group.getCommandCount();
+    runMillis(30_000);
+    assertThat(group.getCommandCount()).isEqualTo(commandCount);
+    assertThat(group.isCaughtUp(host)).isFalse();
   }
 
   /** The two peers still reach each other. */

@@ -2,6 +2,7 @@ package io.nereid.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.runtime.net.MultiplexedNetwork;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.List;
@@ -41,19 +42,61 @@ class PartialFailureTest extends RunningGroupFixture {
 
   @Test
   void resumedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
-    assertReplacedHolderLetsNoEmptyReplicaJoin(Host::pause);
+    assertReplacedHolderLetsNoEmptyReplicaJoin(Host::pause, true);
   }
 
-  /** Outside the fault model: the first holder still runs when a second replica loses its disk. */
+  /** A replica that reaches a revoked holder has not fetched the revocations yet. */
+  @Test
+  void revokedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
+    assertReplacedHolderLetsNoEmptyReplicaJoin(_ -> {}, false);
+  }
+
+  /** Outside the fault model: two processes run with one certificate, which nobody has revoked. */
   @Test
   @ExpectedToFail(
       value = "journal/bug-replaced-process-resumes.md",
       withExceptions = AssertionError.class)
-  void isolatedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
-    assertReplacedHolderLetsNoEmptyReplicaJoin(_ -> {});
+  void clonedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
+    assertReplacedHolderLetsNoEmptyReplicaJoin(_ -> {}, true);
   }
 
-  private void assertReplacedHolderLetsNoEmptyReplicaJoin(Consumer<Host> holderFault) {
+  @Test
+  void replicaJoinsByItsRecordOnceItHasTheRevocations() {
+    network.isolate(follower);
+    runMillis(2_000);
+    replaceDisk(otherFollower);
+    setHasCurrentRevocations(otherFollower, false);
+    runMillis(5_000);
+    assertThat(group.isCaughtUp(otherFollower)).isFalse();
+
+    setHasCurrentRevocations(otherFollower, true);
+    group.waitForCommands(10);
+  }
+
+  @Test
+  void replicaWithoutTheRevocationsJoinsByBothPeersAndWithdrawsItsRecord() {
+    shutDown(follower);
+    runMillis(500);
+    follower.restart();
+    setHasCurrentRevocations(follower, false);
+    runMillis(5_000);
+    assertThat(group.isCaughtUp(follower)).isTrue();
+
+    for (Host peer : List.of(leader, otherFollower)) {
+      List<Message.ProbeReply> replies = recordMessages(Message.ProbeReply.class);
+      sendAs(follower, peer, new Message.Probe());
+      runMillis(100);
+      assertThat(replies).isNotEmpty().allMatch(reply -> reply.heldRecord() == null);
+    }
+  }
+
+  private static void setHasCurrentRevocations(Host host, boolean hasCurrentRevocations) {
+    ((MultiplexedNetwork) host.getEnvironment().network())
+        .setHasCurrentRevocations(hasCurrentRevocations);
+  }
+
+  private void assertReplacedHolderLetsNoEmptyReplicaJoin(
+      Consumer<Host> holderFault, boolean hasCurrentRevocations) {
     Host holder = otherFollower;
     Host spare = simulation.addSpareHost(holder.getNodeId(), env -> group.startReplica(env, 0));
     network.isolate(follower);
@@ -75,6 +118,7 @@ class PartialFailureTest extends RunningGroupFixture {
     network.isolate(follower);
     moveAddress(holder);
     replaceDisk(leader);
+    setHasCurrentRevocations(leader, hasCurrentRevocations);
     runMillis(5_000);
 
     assertThat(List.of(leader, holder)).noneMatch(group::isLeading);

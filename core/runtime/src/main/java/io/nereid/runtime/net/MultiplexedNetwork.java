@@ -15,6 +15,7 @@ public abstract class MultiplexedNetwork implements Network {
   private final NodeId localNode;
   private final Map<Integer, BiConsumer<NodeId, byte[]>> receivers = new HashMap<>();
   private Consumer<NodeId> disconnectListener = _ -> {};
+  private boolean hasCurrentRevocations = true;
 
   protected MultiplexedNetwork(NodeId localNode) {
     this.localNode = localNode;
@@ -46,6 +47,15 @@ public abstract class MultiplexedNetwork implements Network {
   @Override
   public final void setDisconnectListener(Consumer<NodeId> listener) {
     disconnectListener = listener;
+  }
+
+  @Override
+  public final boolean hasCurrentRevocations() {
+    return hasCurrentRevocations;
+  }
+
+  public final void setHasCurrentRevocations(boolean hasCurrentRevocations) {
+    this.hasCurrentRevocations = hasCurrentRevocations;
   }
 
   /** Reports that the last connection to {@code peer} has closed. */
@@ -85,6 +95,11 @@ public abstract class MultiplexedNetwork implements Network {
       @Override
       public List<NodeId> listLedgerNodes() {
         return MultiplexedNetwork.this.listLedgerNodes();
+      }
+
+      @Override
+      public boolean hasCurrentRevocations() {
+        return MultiplexedNetwork.this.hasCurrentRevocations();
       }
 
       @Override

@@ -52,6 +52,14 @@ public interface Network {
     return List.of(NodeId.LEDGER);
   }
 
+  /**
+   * Returns whether this process refuses every certificate that was revoked before its start. Until
+   * then a peer may be a replaced process, since an old or empty disk lacks its revocation.
+   */
+  default boolean hasCurrentRevocations() {
+    return true;
+  }
+
   /** Returns the bytes that wait to be sent to {@code peer}, from all zones of this node. */
   default long getQueuedBytes(NodeId peer) {
     return 0;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,13 @@ public final class TopologyGossip {
   @Variant(2)
   record Update(SignedTopology topology) implements Message {}
 
+  /** Asks for an {@link Answer}, also if the receiver has nothing newer. */
+  @Variant(3)
+  record Query(long nonce) implements Message {}
+
+  @Variant(4)
+  record Answer(long nonce, long revision) implements Message {}
+
   private final Environment env;
   private final TopologyStore store;
   private final Consumer<ClientConfig> onChange;
@@ -41,6 +49,7 @@ public final class TopologyGossip {
   private List<NodeId> peers = List.of();
   private long unstoredRevision;
   private boolean isWriting;
+  private @Nullable RevocationFetch fetch;
 
   private TopologyGossip(
       Environment env, TopologyStore store, ClientConfig newest, Consumer<ClientConfig> onChange) {
@@ -65,6 +74,13 @@ public final class TopologyGossip {
     gossip.listQuorumPeers().forEach(gossip::sendRevision);
     env.loop().scheduleRepeating(PERIOD, gossip::pollPeer);
     return gossip;
+  }
+
+  /**
+   * Runs {@code onCurrent} once this node has every revocation that had reached the watchtowers.
+   */
+  public void fetchRevocations(Runnable onCurrent) {
+    fetch = RevocationFetch.start(env, () -> current, onCurrent);
   }
 
   /** Applies a changed {@code client.json}, unless this node knows a higher revision. */
@@ -151,6 +167,15 @@ public final class TopologyGossip {
           sendRevision(sender);
         } else if (topology != null && revision < current.getRevision()) {
           env.network().send(sender, TOPIC, new Update(topology));
+        }
+      }
+      case Query(long nonce) ->
+          env.network().send(sender, TOPIC, new Answer(nonce, current.getRevision()));
+      case Answer answer -> {
+        if (answer.revision() > current.getRevision()) {
+          sendRevision(sender);
+        } else if (fetch != null) {
+          fetch.receiveAnswer(sender, answer.nonce());
         }
       }
       case Update(SignedTopology topology) -> {

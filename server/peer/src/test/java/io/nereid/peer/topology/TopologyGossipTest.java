@@ -235,6 +235,44 @@ class TopologyGossipTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void emptyReplicaFetchesRevocationsBesideAnEmptyWatchtower(long seed) {
+    Cluster faulty = new Cluster(seed);
+    Simulation simulation = faulty.simulation;
+    faulty.postTopology(REPLICA, faulty.signChange().signedTopology());
+    faulty.waitForConvergence();
+    List<NodeId> watchtowers = faulty.revisions.getLast().topology().getWatchtowers(0);
+    Host replica = simulation.getHost(REPLICA);
+    Host emptyWatchtower = simulation.getHost(watchtowers.get(faulty.random.nextInt(3)));
+    List<Host> emptyHosts = List.of(replica, emptyWatchtower);
+    simulation
+        .getNetwork()
+        .setConditions(
+            NetworkConditions.RELIABLE.withLoss(0.2).withDuplication(0.3).withReordering(0.3));
+    simulation
+        .getNetwork()
+        .partition(
+            emptyHosts, faulty.hosts.stream().filter(it -> !emptyHosts.contains(it)).toList());
+    for (Host host : emptyHosts) {
+      host.crash();
+      host.getDrive().wipe();
+      host.start();
+    }
+    List<Long> fetchedRevisions = new ArrayList<>();
+
+    faulty
+        .gossips
+        .get(REPLICA)
+        .fetchRevocations(() -> fetchedRevisions.add(faulty.applied.get(REPLICA).getRevision()));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(fetchedRevisions).isEmpty();
+
+    simulation.getNetwork().heal();
+    simulation.runFor(CONVERGENCE_TIMEOUT);
+    assertThat(fetchedRevisions).containsExactly(1L);
+  }
+
   @Test
   void corruptFileIsFetchedAgain() {
     cluster.postTopology(REPLICA, cluster.signChange().signedTopology());
