@@ -99,7 +99,7 @@ paths:
       operationId: revokeDelegate
       tags: [zone, watchtower]
       description: >-
-        Void every delegation of a channel to one key, for good, and end that key's streams. The answer repeats the
+        Void every delegation and device grant of a channel to one key, for good, and end that key's streams. The answer repeats the
         request once two watchtowers have stored it. Repeating it is safe. A watchtower takes it only for a sealed zone.
       requestBody:
         required: true
@@ -110,6 +110,22 @@ paths:
           description: Success
           content:
             application/json: { schema: { $ref: 'schemas.json#/Revocation' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/key-revocations:
+    post:
+      operationId: revokeKey
+      tags: [zone]
+      description: >-
+        Like `/v1/revocations`, but the answer proves the entry `delegate_revoked` in a released block. Repeating it is safe.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/Revocation' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/Inclusion' } }
         default: { $ref: '#/components/responses/Error' }
   /v1/grants:
     post:
@@ -132,7 +148,7 @@ paths:
       operationId: revokeGrant
       tags: [zone]
       description: >-
-        End a grant, and a device's reads. The answer repeats the request once its block is released. Repeating it is safe.
+        End a mandate or a hold. The answer proves the entry `grant_revoked` in a released block. Repeating it is safe.
       requestBody:
         required: true
         content:
@@ -141,14 +157,14 @@ paths:
         '200':
           description: Success
           content:
-            application/json: { schema: { $ref: 'schemas.json#/GrantRevocation' } }
+            application/json: { schema: { $ref: 'schemas.json#/Inclusion' } }
         default: { $ref: '#/components/responses/Error' }
   /v1/policy-orders:
     post:
       operationId: setPolicy
       tags: [zone]
       description: >-
-        Replace a channel's policy, by a compliance key's order. The answer repeats the request once its block is released.
+        Replace a channel's policy, by a compliance key's order. The answer proves the entry `policy_set` in a released block.
       requestBody:
         required: true
         content:
@@ -157,7 +173,7 @@ paths:
         '200':
           description: Success
           content:
-            application/json: { schema: { $ref: 'schemas.json#/PolicyOrder' } }
+            application/json: { schema: { $ref: 'schemas.json#/Inclusion' } }
         default: { $ref: '#/components/responses/Error' }
   /v1/channels/{address}/grants:
     get:

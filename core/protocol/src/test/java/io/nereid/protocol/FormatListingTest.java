@@ -20,7 +20,6 @@ import io.nereid.protocol.audit.ExitAttestation;
 import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
@@ -29,6 +28,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.ledger.Claim;
@@ -77,7 +77,7 @@ class FormatListingTest {
     Stream.of(
             Genesis.class,
             Transfer.class,
-            Split.class,
+            SplitReceipt.class,
             GrantEvidence.class,
             GrantList.class,
             PolicyView.class,

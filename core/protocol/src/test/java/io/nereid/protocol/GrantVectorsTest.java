@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nereid.protocol.api.CompactPage;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.block.Entry;
@@ -24,8 +25,8 @@ import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
-import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
@@ -101,12 +102,29 @@ class GrantVectorsTest {
     fields.put("grant_message", new Bytes(Domain.GRANT.encode(device.terms())));
     fields.put("grant_id", deviceId);
     fields.put("grant_evidence", evidence);
-    fields.put("grant_revocation", GrantRevocation.sign(device.terms(), owner));
-    fields.put(
-        "policy_order",
+    GrantRevocation revocation = GrantRevocation.sign(device.terms(), owner);
+    fields.put("grant_revocation", revocation);
+    fields.put("grant_revocation_inclusion", signEntry(0, new Entry.GrantRevoked(revocation)));
+    Revocation keyRevocation =
+        Revocation.sign(
+            new Revocation.Terms(scenario.networkId, scenario.aliceAddress, phone.getPublicKey()),
+            owner);
+    fields.put("key_revocation", keyRevocation);
+    fields.put("key_revocation_inclusion", signEntry(0, new Entry.DelegateRevoked(keyRevocation)));
+    PolicyOrder policy =
         new PolicyOrder.Terms(
-                scenario.networkId, bob, 1, phone.getPublicKey(), true, device.terms().limits())
-            .sign(phone));
+                scenario.networkId,
+                bob,
+                1,
+                Hash.ZERO,
+                Scenario.createHash(7),
+                phone.getPublicKey(),
+                true,
+                device.terms().limits())
+            .sign(phone);
+    fields.put("policy_order", policy);
+    fields.put("policy_hash", policy.terms().computeHash());
+    fields.put("policy_order_inclusion", signEntry(1, new Entry.PolicySet(policy)));
     fields.put("service_token", ServiceToken.sign(scenario.networkId, phone, TIME).toHeader());
     fields.put("split", split);
     fields.put("split_hash", split.computeHash());
@@ -135,6 +153,10 @@ class GrantVectorsTest {
         .hasMessageContaining("grantee is");
     assertThatThrownBy(() -> forged.verify(scenario.networkId, phone.getPublicKey()))
         .hasMessageContaining("has not signed");
+  }
+
+  private Inclusion signEntry(int zone, Entry entry) {
+    return scenario.signBlock(zone, List.of(entry)).getInclusion(0);
   }
 
   private void addDeviceCases() {
@@ -279,13 +301,7 @@ class GrantVectorsTest {
         scenario.signTransfer(reference).terms().withExtension(extension).withOpening(opening);
     SignedTransfer transfer = SignedTransfer.sign(terms, signer, grants);
     ProvenBlock debits = scenario.signBlock(0, List.of(new Entry.Debit(transfer, opening, 1)));
-    DebitSegment segment = debits.extractDebitSegments().get(1);
-    Entry credit = new Entry.Credit(transfer, 1, scenario.creditRecord.credit().state().opening());
-    Receipt receipt =
-        scenario
-            .signBlock(1, List.of(new Entry.Arrival(segment.block(), segment.proof()), credit))
-            .getCreditRecord(1)
-            .toReceipt();
+    Receipt receipt = scenario.signReceipt(debits);
     cases.add(
         new Case(
             name,

@@ -42,6 +42,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
+import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.protocol.grant.GrantChain;
@@ -113,6 +114,7 @@ class JsonSchemaTest {
             TitleList.class,
             TitleProof.class,
             Revocation.class,
+            SplitReceipt.class,
             GrantEvidence.class,
             GrantRevocation.class,
             GrantList.class,

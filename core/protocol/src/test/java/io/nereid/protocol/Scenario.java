@@ -103,6 +103,16 @@ final class Scenario {
         alice);
   }
 
+  /** Returns the receipt of the only debit in {@code debits}, which is to zone 1. */
+  Receipt signReceipt(ProvenBlock debits) {
+    DebitSegment sent = debits.extractDebitSegments().get(1);
+    Entry credit =
+        new Entry.Credit(sent.transfers().get(0), 1, creditRecord.credit().state().opening());
+    return signBlock(1, List.of(new Entry.Arrival(sent.block(), sent.proof()), credit))
+        .getCreditRecord(1)
+        .toReceipt();
+  }
+
   ProvenBlock signBlock(int zone, List<Entry> entries) {
     MerkleTree tree = ProvenBlock.buildTree(entries);
     BlockHeader header =

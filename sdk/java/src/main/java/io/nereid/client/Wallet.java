@@ -241,7 +241,7 @@ public final class Wallet implements AutoCloseable {
   }
 
   /**
-   * Ends the reads and streams of {@code delegate} for good. A device needs {@link #revokeDevice}.
+   * Ends the reads and streams of {@code delegate} for good, and its payments if it is a device.
    */
   public void revokeDelegate(PublicKey delegate) {
     connection.await(

@@ -103,6 +103,7 @@ final class GatewayApi {
   private void addGrantRoutes() {
     routes.forward(GrantOperations.LOG_GRANT, it -> getReplicas(it.terms().channel()));
     routes.forward(GrantOperations.REVOKE_GRANT, it -> getReplicas(it.terms().channel()));
+    routes.forward(GrantOperations.REVOKE_KEY, it -> getReplicas(it.terms().channel()));
     routes.forward(GrantOperations.SET_POLICY, it -> getReplicas(it.terms().channel()));
     routes.forward(GrantOperations.READ_POLICY, it -> getReplicas(it.channel()));
     routes.forwardRead(GrantOperations.LIST_GRANTS, read -> read);

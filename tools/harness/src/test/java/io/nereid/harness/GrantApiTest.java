@@ -2,12 +2,14 @@ package io.nereid.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.peer.watchtower.CheckpointBooks;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.FeedPage;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Permissions;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Entry;
@@ -17,6 +19,7 @@ import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.EvidenceVerifier;
@@ -36,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +48,76 @@ class GrantApiTest extends ZoneFixture {
   private final Hash networkId = cluster.getGenesis().computeNetworkId();
   private final SigningKey phone = SigningKey.generate(simulation.getRandom());
   private final GrantChain device = signGrant(Grant.Kind.DEVICE, alice.key);
+  private final Revocation phoneRevocation =
+      Revocation.sign(
+          new Revocation.Terms(networkId, alice.address, phone.getPublicKey()), alice.key);
+
+  @Test
+  void floodOfOrdersDoesNotRefuseADevicesRevocation() {
+    logGrant();
+    NodeId leader = cluster.waitForLeader(0);
+    // Any key can repeat the revocation of an ended grant.
+    GrantRevocation.Terms ended =
+        new GrantRevocation.Terms(networkId, alice.address, 1, Hash.ZERO, phone.getPublicKey());
+    HttpRequest flood =
+        SimulatedCluster.createPost(
+            "/v1/grant-revocations",
+            new GrantRevocation(ended, phone.sign(Domain.GRANT_REVOCATION, ended)));
+    // With its blocks unreleased, the leader soon stops taking orders from its queues.
+    network.partition(replicas, watchtowers);
+    List<CompletableFuture<HttpResponse>> answers = new ArrayList<>();
+    for (int round = 0;
+        round < 100 && answers.stream().noneMatch(CompletableFuture::isDone);
+        round++) {
+      for (int index = 0; index < 300; index++) {
+        answers.add(cluster.send(leader, flood, Duration.ofSeconds(10)));
+      }
+      simulation.runFor(Duration.ofMillis(5));
+    }
+    assertThat(answers)
+        .anyMatch(it -> it.isDone() && readError(it.join()).code() == ErrorCode.OVERLOADED);
+
+    var revocation =
+        cluster.send(
+            leader,
+            SimulatedCluster.createPost("/v1/key-revocations", phoneRevocation),
+            Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofMillis(20));
+    network.heal();
+
+    assertThat(cluster.await(revocation).status()).isEqualTo(200);
+  }
+
+  @Test
+  void grantInFlightCannotFollowItsKeysRevocation() {
+    NodeId leader = cluster.waitForLeader(0);
+    var grant =
+        cluster.send(
+            leader, SimulatedCluster.createPost("/v1/grants", device), Duration.ofSeconds(10));
+
+    assertThat(post("/v1/key-revocations", phoneRevocation).status()).isEqualTo(200);
+
+    cluster.await(grant);
+    assertThat(alice.read("/grants", Map.of()).decodeJson(GrantList.class).grants()).isEmpty();
+  }
+
+  @Test
+  void revokedDevicesSplitDoesNotShowWhetherItsSequenceIsTaken() {
+    logGrant();
+    post("/v1/revocations", phoneRevocation);
+    Submission member =
+        new Split("", List.of(new Split.Part(bob.address, 1), new Split.Part(carol.address, 1)))
+            .signMembers(
+                signAsDevice(alice.sign(bob, 1)).terms(),
+                alice.readView().totals(),
+                simulation.getRandom(),
+                terms -> SignedTransfer.sign(terms, phone, device))
+            .getFirst();
+
+    assertThat(getError(member)).isEqualTo(ErrorCode.GRANT_ENDED);
+    alice.submit(alice.sign(bob, 1));
+    assertThat(getError(member)).isEqualTo(ErrorCode.GRANT_ENDED);
+  }
 
   @Test
   void granteeLearnsItsOwnOutcomesAndNothingElse() {
@@ -57,9 +131,7 @@ class GrantApiTest extends ZoneFixture {
     Submission next = signAsDevice(alice.sign(carol, 3));
     Submission pipelined = signAsDevice(alice.signAfter(next, carol, 4));
 
-    assertThat(
-            post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)).status())
-        .isEqualTo(200);
+    assertThat(post("/v1/key-revocations", phoneRevocation).status()).isEqualTo(200);
     waitForLeader(0).restart();
 
     assertThat(alice.submit(own)).isInstanceOf(Outcome.Final.class);
@@ -88,8 +160,7 @@ class GrantApiTest extends ZoneFixture {
     var revocation =
         cluster.send(
             leader,
-            SimulatedCluster.createPost(
-                "/v1/grant-revocations", GrantRevocation.sign(device.terms(), alice.key)),
+            SimulatedCluster.createPost("/v1/key-revocations", phoneRevocation),
             Duration.ofSeconds(10));
     simulation.runFor(Duration.ofMillis(200));
     var answer = alice.send(leader, payment);
@@ -127,15 +198,6 @@ class GrantApiTest extends ZoneFixture {
             readError(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), phone)))
                 .code())
         .isEqualTo(ErrorCode.ORDER_REJECTED);
-    Split split =
-        new Split("", List.of(new Split.Part(bob.address, 1), new Split.Part(carol.address, 1)));
-    assertThat(
-            split.signMembers(
-                alice.sign(bob, 1).terms(),
-                alice.readView().totals(),
-                simulation.getRandom(),
-                terms -> SignedTransfer.sign(terms, alice.key)))
-        .allMatch(member -> getError(member) == ErrorCode.NOT_ENABLED);
     GrantRevocation forged =
         new GrantRevocation(
             GrantRevocation.sign(device.terms(), alice.key).terms(), device.grant().signature());
@@ -174,11 +236,12 @@ class GrantApiTest extends ZoneFixture {
               .blocks();
       assertThat(blocks.addAll(page)).isTrue();
     }
-    // A sent checkpoint may omit its books. ProvenBlock checks the entries against the header.
-    assertThat(blocks.stream().map(block -> ProvenBlock.of(block).getHeader()))
+    // A sent checkpoint may omit its books, which ProvenBlock checks against the header instead.
+    blocks.forEach(ProvenBlock::of);
+    assertThat(blocks.stream().map(GrantApiTest::omitBooks))
         .isEqualTo(
             sentBlocks.headMap((long) blocks.size(), true).values().stream()
-                .map(SignedBlock::header)
+                .map(GrantApiTest::omitBooks)
                 .toList());
     ServiceToken token = ServiceToken.sign(networkId, feed, alice.getTime());
     assertThat(
@@ -190,6 +253,19 @@ class GrantApiTest extends ZoneFixture {
     cluster.setPermissions(Permissions.INITIAL);
     assertThat(Stream.of(feed, compliance).flatMap(key -> listStatuses(key).stream()))
         .containsOnly(401);
+  }
+
+  private static SignedBlock omitBooks(SignedBlock block) {
+    return new SignedBlock(
+        block.signedHeader(),
+        block.entries().stream()
+            .map(
+                entry ->
+                    entry instanceof Entry.Checkpoint it
+                        ? new Entry.Checkpoint(
+                            it.nextEpoch(), it.titlesRoot(), CheckpointBooks.OMITTED)
+                        : entry)
+            .toList());
   }
 
   /** Returns the statuses of a freeze, a read of the policy and a read of the feed. */
@@ -205,7 +281,15 @@ class GrantApiTest extends ZoneFixture {
     return List.of(
         post(
                 "/v1/policy-orders",
-                new PolicyOrder.Terms(networkId, alice.address, 1, key.getPublicKey(), true, null)
+                new PolicyOrder.Terms(
+                        networkId,
+                        alice.address,
+                        1,
+                        Hash.ZERO,
+                        Hash.ZERO,
+                        key.getPublicKey(),
+                        true,
+                        null)
                     .sign(key))
             .status(),
         cluster.fetch(cluster.waitForLeader(0), read).status(),

@@ -11,7 +11,6 @@ import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
-import io.nereid.zone.leader.ZoneOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +20,6 @@ import org.junit.jupiter.api.Test;
 /** A zone signs all members of a split or none, however they reach it. */
 class SplitTest extends ZoneFixture {
   private final Account dave = new Account(cluster, 1, 0);
-
-  @Override
-  ZoneOptions getZoneOptions() {
-    return ZoneOptions.DEFAULT.withSplits();
-  }
 
   @Test
   void paysEveryPartOnceInAnyOrderAndAcrossARestart() {

@@ -3,7 +3,6 @@ package io.nereid.protocol.api;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.ActivePolicy;
-import io.nereid.protocol.grant.Grant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record GrantList(
     long nextNumber, List<ActiveGrant> grants, @Nullable ActivePolicy policy, long zoneTime) {
   public List<ActiveGrant> listDevices(PublicKey key) {
-    return grants.stream()
-        .filter(it -> it.terms().kind() == Grant.Kind.DEVICE && it.terms().grantee().equals(key))
-        .toList();
+    return grants.stream().filter(it -> it.isDevice(key)).toList();
   }
 }

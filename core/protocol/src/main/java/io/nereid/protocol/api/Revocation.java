@@ -8,7 +8,10 @@ import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.SigningKey;
 
-/** An owner's order that voids every {@link Delegation} of one channel to one key, for good. */
+/**
+ * An owner's order that voids every {@link Delegation} and device grant of one channel to one key,
+ * for good.
+ */
 public record Revocation(Terms terms, Signature signature) {
   /** What the owner signs. */
   public record Terms(Hash networkId, Address channel, PublicKey delegate) {

@@ -12,7 +12,6 @@ import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantRevocation;
@@ -20,7 +19,6 @@ import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.Multiproof;
 import io.nereid.protocol.merkle.SumNode;
-import org.jspecify.annotations.Nullable;
 
 /** One change to a zone's state. Replaying a zone's entries in order reproduces its state. */
 @JsonTypeInfo(
@@ -123,7 +121,7 @@ public sealed interface Entry {
   @JsonTypeName("state_digest")
   record StateDigest(int rulesVersion, Hash digest) implements Entry {}
 
-  /** Ends a delegate's reads. It changes no state: the watchtowers' index is its only record. */
+  /** Ends a key's reads, of which the watchtowers' index is the record, and its device grants. */
   @Variant(17)
   @JsonTypeName("delegate_revoked")
   record DelegateRevoked(Revocation revocation) implements Entry {}
@@ -133,24 +131,12 @@ public sealed interface Entry {
   @JsonTypeName("granted")
   record Granted(GrantChain grants) implements Entry {}
 
-  /**
-   * Ends a grant, or uses up its number.
-   *
-   * @param device the key of an ended device, whose reads end as with {@link DelegateRevoked}
-   */
+  /** Ends a mandate or a hold, or uses up a number. For an ended grant, it only proves the end. */
   @Variant(19)
   @JsonTypeName("grant_revoked")
-  record GrantRevoked(GrantRevocation revocation, @Nullable PublicKey device) implements Entry {
-    /** Returns the terms of the revocation of reads that this entry implies, if any. */
-    public Revocation.@Nullable Terms toRevocationTerms() {
-      GrantRevocation.Terms terms = revocation.terms();
-      return device == null
-          ? null
-          : new Revocation.Terms(terms.networkId(), terms.channel(), device);
-    }
-  }
+  record GrantRevoked(GrantRevocation revocation) implements Entry {}
 
-  /** Replaces a channel's policy, and opens the channel. */
+  /** Replaces a channel's policy, and opens the channel. A repeat only renews the proof. */
   @Variant(20)
   @JsonTypeName("policy_set")
   record PolicySet(PolicyOrder order) implements Entry {}

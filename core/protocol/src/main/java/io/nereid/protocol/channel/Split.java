@@ -1,6 +1,7 @@
 package io.nereid.protocol.channel;
 
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
@@ -32,17 +33,48 @@ public record Split(String reference, List<Part> parts) {
     parts = List.copyOf(parts);
   }
 
+  /**
+   * Returns the split of {@code total} in which {@code payee} gets what {@code shares} leave, as
+   * the first part.
+   */
+  public static Split fromShares(Address payee, long total, String reference, List<Part> shares) {
+    Ranges.require("share count", shares.size(), 1, MAX_PARTS - 1L);
+    long remainder = total;
+    for (Part share : shares) {
+      if (share.recipient.equals(payee)) {
+        throw new MalformedException("a share's recipient is the payee " + payee);
+      }
+      if (share.amount >= remainder) {
+        throw new MalformedException(
+            "amount is " + total + ", expected more than the sum of the shares");
+      }
+      remainder -= share.amount;
+    }
+    List<Part> parts = new ArrayList<>(shares);
+    parts.add(0, new Part(payee, remainder));
+    for (Part part : parts) {
+      if (part.recipient.isLedgerAccount()) {
+        throw new MalformedException(
+            "recipient " + part.recipient + " of a split is a ledger account, expected a channel");
+      }
+    }
+    return new Split(reference, parts);
+  }
+
+  /** Returns the split that has the recipients and amounts of {@code members}, in their order. */
+  public static Split fromMembers(List<Transfer> members) {
+    return new Split(
+        members.get(0).reference(),
+        members.stream().map(it -> new Part(it.recipient(), it.amount())).toList());
+  }
+
   /** Returns whether {@code transfers} are all the parts of one split, in order, on one chain. */
   public static boolean isComplete(List<Transfer> transfers) {
     if (transfers.size() < 2 || transfers.size() > MAX_PARTS) {
       return false;
     }
     Transfer first = transfers.get(0);
-    Hash hash =
-        new Split(
-                first.reference(),
-                transfers.stream().map(it -> new Part(it.recipient(), it.amount())).toList())
-            .computeHash();
+    Hash hash = fromMembers(transfers).computeHash();
     for (int index = 0; index < transfers.size(); index++) {
       Transfer transfer = transfers.get(index);
       if (!new SplitMember(index, transfers.size(), hash).equals(transfer.split())
@@ -93,6 +125,16 @@ public record Split(String reference, List<Part> parts) {
       priorHash = terms.nextStateHash();
     }
     return members;
+  }
+
+  /** Returns whether {@code transfer} names this split, and has the terms of its part. */
+  public boolean hasMember(Transfer transfer) {
+    SplitMember member = transfer.split();
+    return member != null
+        && member.count() == parts.size()
+        && member.hash().equals(computeHash())
+        && parts.get(member.index()).equals(new Part(transfer.recipient(), transfer.amount()))
+        && transfer.reference().equals(member.index() == 0 ? reference : member.deriveReference());
   }
 
   public Hash computeHash() {

@@ -69,6 +69,7 @@ public enum Domain {
   READ_REQUEST(0x30, 1),
   DELEGATION(0x31, 1),
   INVOICE(0x32, 1),
+  INVOICE_V2(0x32, 2),
   REVOCATION(0x33, 1),
   SEARCH(0x34, 1),
 

@@ -108,14 +108,29 @@ public final class EvidenceVerifier {
     verifyCountersignature(receipt.debit().transfer(), receipt.credit());
   }
 
+  public void verifySplitReceipt(SplitReceipt proof) {
+    proof.requireConsistent();
+    verifyReceipt(proof.receipt());
+  }
+
+  /** Verifies that the zone of {@code channel} has logged {@code entry}. */
+  public void verifyEntry(Address channel, Entry entry, Inclusion inclusion) {
+    verifyInclusion(inclusion, channel, entry.computeLeaf());
+  }
+
   /** Verifies the signatures of the sender and of the sender's zone. */
   public void verifyDebit(DebitEvidence debit) {
     verifyZoneSignature(debit);
+    verifyTransfer(debit.transfer());
+  }
+
+  /** Verifies the signature and the authority of the transfer's signer. */
+  public void verifyTransfer(SignedTransfer transfer) {
     if (deferred != null) {
-      debit.transfer().addTo(deferred.batch);
-    } else if (!debit.transfer().hasValidSignature()) {
-      throw new VerificationException(
-          "transfer " + debit.transfer().id() + " has an invalid signature");
+      transfer.addTo(deferred.batch);
+    } else if (!transfer.hasValidSignature()) {
+      transfer.requireConsistent();
+      throw new VerificationException("transfer " + transfer.id() + " has an invalid signature");
     }
   }
 
@@ -163,8 +178,7 @@ public final class EvidenceVerifier {
     GrantChain grants = evidence.grants();
     registry.requireNetwork(grants.terms().networkId());
     grants.requireConsistent();
-    verifyInclusion(
-        evidence.inclusion(), grants.terms().channel(), new Entry.Granted(grants).computeLeaf());
+    verifyEntry(grants.terms().channel(), new Entry.Granted(grants), evidence.inclusion());
     VerificationException.require(
         SignatureBatch.verifyGroups(List.of(grants), GrantChain::addTo)[0],
         "grant %s has an invalid signature",

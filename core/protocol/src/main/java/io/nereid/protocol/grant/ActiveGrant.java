@@ -1,6 +1,7 @@
 package io.nereid.protocol.grant;
 
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 
 /** A logged grant that has not ended, with what it has spent in its latest period. */
 public record ActiveGrant(Hash id, Grant.Terms terms, Usage usage) {
@@ -27,5 +28,10 @@ public record ActiveGrant(Hash id, Grant.Terms terms, Usage usage) {
    */
   public long computeRemainder() {
     return terms.limits().periodLimit() - usage.spent();
+  }
+
+  /** Returns whether it is a device grant to {@code key}. */
+  public boolean isDevice(PublicKey key) {
+    return terms.kind() == Grant.Kind.DEVICE && terms.grantee().equals(key);
   }
 }

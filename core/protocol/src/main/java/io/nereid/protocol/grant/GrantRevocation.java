@@ -9,7 +9,10 @@ import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.SigningKey;
 
-/** An order that ends a grant. If the grant is not logged and is next, it uses up its number. */
+/**
+ * An order that ends a mandate or a hold. The owner's order for the next number uses that number
+ * up, so that a grant in flight is never logged. A device ends by its key's revocation.
+ */
 public record GrantRevocation(Terms terms, Signature signature) {
   /** What {@code signer} signs: the owner, a device or the grantee, as the grant's kind allows. */
   public record Terms(

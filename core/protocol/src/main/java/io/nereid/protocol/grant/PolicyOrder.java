@@ -16,6 +16,9 @@ public record PolicyOrder(Terms terms, Signature signature) {
    * What {@code signer} signs.
    *
    * @param number the channel's next policy number, from 1
+   * @param priorHash that of the terms that it replaces, or zero, so that no server can mislead the
+   *     signer about them
+   * @param nonce random, so that no proof of an earlier order fits this one
    * @param frozen whether the zone refuses every debit and every new hold
    * @param limits on all of the channel's debits together, in periods from the Unix epoch
    */
@@ -23,11 +26,17 @@ public record PolicyOrder(Terms terms, Signature signature) {
       Hash networkId,
       Address channel,
       long number,
+      Hash priorHash,
+      Hash nonce,
       PublicKey signer,
       boolean frozen,
       @Nullable Limits limits) {
     public Terms {
       Ranges.requirePositive("number", number);
+    }
+
+    public Hash computeHash() {
+      return Domain.POLICY_ORDER.hash(this);
     }
 
     public PolicyOrder sign(SigningKey key) {

@@ -2,9 +2,12 @@ package io.nereid.client.rpc;
 
 import io.nereid.client.ZoneSealedException;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.EvidenceVerifier;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
@@ -33,48 +36,67 @@ public record GrantClient(NetworkClient network) {
                         deadline));
   }
 
-  /** Completes once no transfer under {@code grant} can be signed any more. */
-  public CompletableFuture<GrantRevocation> revokeGrant(
+  /**
+   * Returns the verified proof that no transfer under the mandate or hold can be signed any more.
+   */
+  public CompletableFuture<Inclusion> revokeGrant(
       Grant.Terms grant, SigningKey key, Duration timeout) {
-    return network.postToZone(
-        grant.channel().zone(),
-        "/v1/grant-revocations",
-        GrantRevocation.sign(grant, key),
-        GrantRevocation.class,
-        timeout);
+    GrantRevocation order = GrantRevocation.sign(grant, key);
+    return logOrder(
+        grant.channel(), "/v1/grant-revocations", order, new Entry.GrantRevoked(order), timeout);
   }
 
   /**
-   * Ends the payments and reads of {@code device} for good, and returns the grants that it had. In
-   * a sealed zone nothing can pay, so only its reads remain to be ended.
+   * Ends the payments and reads of a device or a delegate for good, and verifies the zone's proof
+   * of that. In a sealed zone nothing can pay, and its watchtowers end the reads.
    */
-  public CompletableFuture<List<ActiveGrant>> revokeDevice(
-      ReadCredentials owner, PublicKey device, Duration timeout) {
+  public CompletableFuture<Void> revokeKey(Revocation order, Duration timeout) {
     Deadline deadline = Deadline.after(network.getLoop(), timeout);
-    Revocation reads =
-        Revocation.sign(
-            new Revocation.Terms(network.getNetworkId(), owner.channel(), device), owner.key());
-    return network
-        .createReader(owner)
-        .listGrants(timeout)
-        .thenApply(list -> list.listDevices(device))
-        .thenCompose(
-            grants ->
-                Futures.joinAll(
-                        grants.stream()
-                            .map(
-                                it -> revokeGrant(it.terms(), owner.key(), deadline.getRemaining()))
-                            .toList())
-                    .thenApply(unused -> grants))
+    Address channel = order.terms().channel();
+    return logOrder(
+            channel, "/v1/key-revocations", order, new Entry.DelegateRevoked(order), timeout)
+        .<Void>thenApply(unused -> null)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ZoneSealedException
-                    ? CompletableFuture.completedFuture(List.of())
-                    : CompletableFuture.failedFuture(failure))
+                    ? network
+                        .revokeAtWatchtowers(order, deadline.getRemaining())
+                        .thenApply(unused -> null)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Like {@link #revokeKey}, and returns the grants that the zone listed for {@code device}. */
+  public CompletableFuture<List<ActiveGrant>> revokeDevice(
+      ReadCredentials owner, PublicKey device, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    Revocation order =
+        Revocation.sign(
+            new Revocation.Terms(network.getNetworkId(), owner.channel(), device), owner.key());
+    // The list only informs, so its failure must not stop the revocation.
+    return network
+        .createReader(owner)
+        .listGrants(timeout.dividedBy(2))
+        .thenApply(list -> list.listDevices(device))
+        .exceptionally(unused -> List.of())
         .thenCompose(
-            grants ->
+            grants -> revokeKey(order, deadline.getRemaining()).thenApply(unused -> grants));
+  }
+
+  /** Sends {@code order}, and returns the verified proof that the zone has logged {@code entry}. */
+  CompletableFuture<Inclusion> logOrder(
+      Address channel, String path, Record order, Entry entry, Duration timeout) {
+    Deadline deadline = Deadline.after(network.getLoop(), timeout);
+    return network
+        .postToZone(channel.zone(), path, order, Inclusion.class, timeout)
+        .thenCompose(
+            inclusion ->
                 network
-                    .revokeReadAccess(reads, deadline.getRemaining())
-                    .thenApply(unused -> grants));
+                    .getVerifier()
+                    .verifyWhenConfirmed(
+                        channel.zone(),
+                        List.of(inclusion),
+                        (keys, it) -> keys.verifyEntry(channel, entry, it),
+                        deadline)
+                    .thenApply(unused -> inclusion));
   }
 }

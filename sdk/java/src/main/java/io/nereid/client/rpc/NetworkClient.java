@@ -1,6 +1,5 @@
 package io.nereid.client.rpc;
 
-import io.nereid.client.ZoneSealedException;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
@@ -228,7 +227,7 @@ public final class NetworkClient {
                     requireZone(zone), receipt, EvidenceVerifier::verifyReceipt, deadline));
   }
 
-  /** Completes once no node serves the delegate any more. It is safe to repeat. */
+  /** Like {@link #revokeReadAccess}, but the answer has no proof, and a sealed zone fails it. */
   public CompletableFuture<Revocation> revokeDelegate(Revocation revocation, Duration timeout) {
     return postToZone(
         revocation.terms().channel().zone(),
@@ -246,20 +245,14 @@ public final class NetworkClient {
         zone, servers.selector(), timeout, () -> servers.postJson(path, body, type, timeout));
   }
 
-  /** Like {@link #revokeDelegate}, but in a sealed zone its watchtowers store the revocation. */
+  /** See {@link GrantClient#revokeKey}. */
   public CompletableFuture<Revocation> revokeReadAccess(Revocation revocation, Duration timeout) {
-    Deadline deadline = Deadline.after(loop, timeout);
-    return revokeDelegate(revocation, timeout)
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrap(failure) instanceof ZoneSealedException
-                    ? preferGateways(getWatchtowers(revocation.terms().channel().zone()))
-                        .postJson(
-                            "/v1/revocations",
-                            revocation,
-                            Revocation.class,
-                            deadline.getRemaining())
-                    : CompletableFuture.failedFuture(failure));
+    return new GrantClient(this).revokeKey(revocation, timeout).thenApply(unused -> revocation);
+  }
+
+  CompletableFuture<Revocation> revokeAtWatchtowers(Revocation revocation, Duration timeout) {
+    return preferGateways(getWatchtowers(revocation.terms().channel().zone()))
+        .postJson("/v1/revocations", revocation, Revocation.class, timeout);
   }
 
   /** Returns {@code zone} if the known topology has it. */

@@ -10,9 +10,10 @@ import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Backports;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.grant.PolicyOrder;
@@ -87,7 +88,8 @@ public final class ServiceClient {
   /**
    * Returns the next released blocks after {@code cursor}, or none if a watchtower has no later
    * one. Their entries are verified against the zone's signature, and their chain against the
-   * cursor.
+   * cursor. The signatures that no entry's leaf covers, of payers and of earlier headers, are
+   * verified too.
    */
   public CompletableFuture<List<ProvenBlock>> readBlocks(FeedCursor cursor, Duration timeout) {
     int zone = cursor.zone();
@@ -136,7 +138,6 @@ public final class ServiceClient {
         .applyToEither(first, page -> page);
   }
 
-  /** The last header's signature covers the earlier ones, through their hashes. */
   private CompletableFuture<List<ProvenBlock>> verifyBlocks(
       FeedCursor cursor, List<SignedBlock> blocks, Deadline deadline) {
     if (blocks.isEmpty()) {
@@ -145,32 +146,38 @@ public final class ServiceClient {
     FeedCursor position = cursor;
     for (SignedBlock block : blocks) {
       position = position.advanceTo(block.header());
-      block.entries().forEach(ServiceClient::requireMatchingTransfer);
     }
     List<ProvenBlock> proven = blocks.stream().map(ProvenBlock::of).toList();
-    return network
-        .getVerifier()
-        .verify(
-            cursor.zone(),
-            Backports.getLast(blocks).signedHeader(),
-            (keys, header) -> {
-              keys.verifyHeader(header);
-              keys.getRegistry().requireUsable(header.header());
-            },
-            deadline)
+    RefreshingVerifier verifier = network.getVerifier();
+    return CompletableFuture.allOf(
+            verifier.verifyAll(
+                cursor.zone(),
+                blocks,
+                (keys, block) -> {
+                  keys.verifyHeader(block.signedHeader());
+                  keys.getRegistry().requireUsable(block.header());
+                },
+                deadline),
+            verifier.verifyAll(
+                cursor.zone(),
+                blocks.stream().flatMap(block -> block.entries().stream()).toList(),
+                ServiceClient::verifyTransfer,
+                deadline))
         .thenApply(unused -> proven);
   }
 
-  /** A leaf has only the transfer's id, which covers the hashes of its opening and its grant. */
-  private static void requireMatchingTransfer(Entry entry) {
+  /**
+   * A leaf has only the transfer's id, which covers its opening and its grant, but no signature.
+   */
+  private static void verifyTransfer(EvidenceVerifier keys, Entry entry) {
     if (entry instanceof Entry.Debit debit) {
-      debit.transfer().requireConsistent();
+      keys.verifyTransfer(debit.transfer());
       VerificationException.require(
           debit.transfer().terms().isOpenedBy(debit.opening()),
           "the opening does not match next_state_hash of transfer %s",
           debit.transfer().id());
     } else if (entry instanceof Entry.Credit credit) {
-      credit.transfer().requireConsistent();
+      keys.verifyTransfer(credit.transfer());
     }
   }
 
@@ -193,18 +200,20 @@ public final class ServiceClient {
                                   network.getNetworkId(),
                                   channel,
                                   view.computeNextNumber(),
+                                  view.computePriorHash(),
+                                  Hash.generate(network.getLoop().getRandom()),
                                   key.getPublicKey(),
                                   frozen.test(prior != null && prior.frozen()),
                                   limits.apply(prior == null ? null : prior.limits()))
                               .sign(key);
                       return Futures.emptyOn(
                           ErrorCode.ORDER_REJECTED,
-                          network
-                              .postToZone(
-                                  channel.zone(),
+                          new GrantClient(network)
+                              .logOrder(
+                                  channel,
                                   "/v1/policy-orders",
                                   order,
-                                  PolicyOrder.class,
+                                  new Entry.PolicySet(order),
                                   deadline.getRemaining())
                               .thenApply(unused -> order.terms()));
                     }));

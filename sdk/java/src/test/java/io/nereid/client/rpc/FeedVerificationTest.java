@@ -98,6 +98,24 @@ class FeedVerificationTest {
         .hasMessageContaining("grant_id");
   }
 
+  @Test
+  void rejectsACreditWithAnotherSignature() {
+    assertThatThrownBy(
+            () ->
+                readFeed(
+                    entry ->
+                        entry instanceof Entry.Credit credit
+                            ? new Entry.Credit(
+                                new SignedTransfer(
+                                    credit.transfer().terms(),
+                                    otherDevice.grant().signature(),
+                                    credit.transfer().grants()),
+                                credit.linkSequence(),
+                                credit.opening())
+                            : entry))
+        .hasMessageContaining("invalid signature");
+  }
+
   private SignedTransfer replaceGrants(SignedTransfer transfer) {
     return new SignedTransfer(transfer.terms(), transfer.signature(), otherDevice);
   }

@@ -7,10 +7,12 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.FeedPage;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.PolicyView;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.ServiceToken;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantRevocation;
@@ -26,11 +28,13 @@ public final class GrantOperations {
   public static final Operation<GrantChain, GrantEvidence> LOG_GRANT =
       createOrder(215, "/v1/grants", GrantChain.class, GrantEvidence.class);
 
-  public static final Operation<GrantRevocation, GrantRevocation> REVOKE_GRANT =
-      createOrder(216, "/v1/grant-revocations", GrantRevocation.class, GrantRevocation.class);
+  public static final Operation<GrantRevocation, Inclusion> REVOKE_GRANT =
+      createOrder(216, "/v1/grant-revocations", GrantRevocation.class, Inclusion.class);
+  public static final Operation<Revocation, Inclusion> REVOKE_KEY =
+      createOrder(221, "/v1/key-revocations", Revocation.class, Inclusion.class);
 
-  public static final Operation<PolicyOrder, PolicyOrder> SET_POLICY =
-      createOrder(217, "/v1/policy-orders", PolicyOrder.class, PolicyOrder.class);
+  public static final Operation<PolicyOrder, Inclusion> SET_POLICY =
+      createOrder(217, "/v1/policy-orders", PolicyOrder.class, Inclusion.class);
 
   public static final Operation<ChannelRead, GrantList> LIST_GRANTS =
       Operation.of(218, Priority.READ, ChannelRead.class, GrantList.class)

@@ -5,13 +5,18 @@ import io.nereid.peer.api.GrantOperations;
 import io.nereid.peer.api.Relay;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.Service;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SignatureBatch;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.state.GrantOrder;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /** One zone's operations on grants and policies. Owned by the client loop, like {@link ZoneApi}. */
@@ -29,20 +34,23 @@ record GrantApi(ZoneContext context, EventLoop loop, Relay relay, LeaderCalls ca
                 reply,
                 (leader, result) -> leader.getOrders().logGrant(grants, result)));
     service.add(
-        GrantOperations.REVOKE_GRANT,
-        (order, reply) ->
-            callLeader(
-                order.terms().channel(),
-                reply,
-                (leader, result) -> leader.getOrders().revokeGrant(order, result)));
+        GrantOperations.REVOKE_GRANT, (it, reply) -> logOrder(new GrantOrder.Revoke(it), reply));
     service.add(
-        GrantOperations.SET_POLICY,
-        (order, reply) ->
-            callLeader(
-                order.terms().channel(),
-                reply,
-                (leader, result) -> leader.getOrders().setPolicy(order, result)));
+        GrantOperations.REVOKE_KEY, (it, reply) -> logOrder(new GrantOrder.RevokeKey(it), reply));
+    service.add(
+        GrantOperations.SET_POLICY, (it, reply) -> logOrder(new GrantOrder.SetPolicy(it), reply));
     service.add(GrantOperations.READ_POLICY, this::readPolicy);
+  }
+
+  /** A forged order must not reach the leader, where it would take the place of an urgent one. */
+  private void logOrder(GrantOrder order, Reply<Inclusion> reply) {
+    if (!SignatureBatch.verifyGroups(List.of(order), GrantOrder::addTo)[0]) {
+      throw new ApiException(order.toSignatureError());
+    }
+    callLeader(
+        order.getChannel(),
+        reply,
+        (leader, result) -> leader.getOrders().logVerifiedOrder(order, result));
   }
 
   private void readPolicy(GrantOperations.PolicyRead read, Reply<PolicyView> reply) {

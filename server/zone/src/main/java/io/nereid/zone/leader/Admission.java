@@ -229,7 +229,7 @@ final class Admission {
     for (Request first : verified) {
       Request request = first;
       while (request != null
-          && ((request.terms().split() == null || state.isSequenceTaken(request.terms()))
+          && ((request.terms().split() == null || isDecidedAlone(request))
               ? tryAdmit(request, batchTime, admitted)
               : tryAdmitSplit(request, batchTime, maxCount, admitted))) {
         Held successor =
@@ -256,6 +256,16 @@ final class Admission {
     outflowShares.onProposed(request, batchTime);
     proposedStates.add(request.terms().nextStateHash());
     return true;
+  }
+
+  /**
+   * Returns whether a split's member gets its answer without the others. If one under an ended
+   * grant waited for them, its error would show whether its sequence is taken.
+   */
+  private boolean isDecidedAlone(Request member) {
+    return state.findChannel(member.terms().sender().key()) == null
+        || state.isSequenceTaken(member.terms())
+        || !grantGate.isLogged(member.submission.transfer());
   }
 
   /** The state machine skips the admitted members of a split if a later one is not admitted. */
@@ -420,12 +430,11 @@ final class Admission {
     }
     return terms.findExtension() == null
         ? null
-        : GrantGate.findError(submission.transfer(), acceptsSplits());
+        : GrantGate.findError(submission.transfer(), areGrantsEnabled());
   }
 
-  private boolean acceptsSplits() {
-    return context.options().acceptsSplits()
-        && context.permissions().get().grantsEnabled()
+  private boolean areGrantsEnabled() {
+    return context.permissions().get().grantsEnabled()
         && state.getRules().isAtLeast(ExecutionRules.V4);
   }
 }

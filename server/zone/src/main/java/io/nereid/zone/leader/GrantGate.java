@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  */
 record GrantGate(ZoneState state, ReleaseQueue releases) {
   /** Returns why no state could make the version 2 {@code transfer} valid. */
-  static @Nullable ApiError findError(SignedTransfer transfer, boolean acceptsSplits) {
-    if ((transfer.terms().split() != null && !acceptsSplits) || transfer.hasPayeeSigner()) {
+  static @Nullable ApiError findError(SignedTransfer transfer, boolean areGrantsEnabled) {
+    if (transfer.terms().split() != null && !areGrantsEnabled) {
       return ApiError.of(
           ErrorCode.NOT_ENABLED,
-          "this release signs no split, and no transfer under a mandate or a hold");
+          "the operator has not run 'nereid operator enable-grants' on this network");
+    }
+    if (transfer.hasPayeeSigner()) {
+      return ApiError.of(
+          ErrorCode.NOT_ENABLED, "this release signs no transfer under a mandate or a hold");
     }
     try {
       transfer.requireConsistent();
@@ -76,6 +80,12 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
             reply.fail(createEndedError(transfer.terms()));
           }
         });
+  }
+
+  /** Returns whether {@code transfer} needs no grant, or that is logged. */
+  boolean isLogged(SignedTransfer transfer) {
+    GrantChain grants = transfer.grants();
+    return grants == null || getStatus(transfer, grants) == ChannelGrants.Status.LOGGED;
   }
 
   private ChannelGrants.Status getStatus(SignedTransfer transfer, GrantChain grants) {

@@ -16,7 +16,6 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.protocol.grant.GrantRevocation;
 import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.GrantOrder;
@@ -30,7 +29,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +43,8 @@ public final class GrantOrders {
   /** From each queue. An order has less than 1 KiB. */
   private static final int MAX_PER_ROUND = 64;
 
-  /** {@code reply} gets the inclusion of the order's entry, if it has one. */
-  private record Request(GrantOrder order, Reply<Optional<Inclusion>> reply) {}
+  /** {@code reply} gets the inclusion of the order's entry. */
+  private record Request(GrantOrder order, Reply<Inclusion> reply) {}
 
   private final ZoneContext context;
   private final ZoneState state;
@@ -52,8 +52,11 @@ public final class GrantOrders {
   private final RevokedDelegates revoked;
   private final Runnable onInput;
 
-  /** Revocations have their own queue, so that no flood of grants refuses one. */
-  private final Deque<Request> revocations = new ArrayDeque<>();
+  /**
+   * The verified orders that end a grant or replace a policy, each once. Each grant allows only a
+   * few, and has passed the slower queue {@link #others}, so no flood can refuse or delay them.
+   */
+  private final SequencedMap<Record, Request> urgent = new LinkedHashMap<>();
 
   private final Deque<Request> others = new ArrayDeque<>();
   private final Map<Request, Verifier.Check> roundChecks = new LinkedHashMap<>();
@@ -65,6 +68,7 @@ public final class GrantOrders {
   private final Deque<Request> proposed = new ArrayDeque<>();
 
   private int keyLookupCount;
+  private long lastUnopenedTime;
 
   GrantOrders(
       ZoneContext context,
@@ -96,41 +100,40 @@ public final class GrantOrders {
       throw new MalformedException("grantee " + terms.grantee() + " can never sign");
     }
     enqueue(
-        others,
         new GrantOrder.Register(grants, context.options().maxGrants()),
-        reply.continueWith(
-            inclusion -> reply.succeed(new GrantEvidence(grants, inclusion.orElseThrow()))));
+        reply.continueWith(inclusion -> reply.succeed(new GrantEvidence(grants, inclusion))));
   }
 
-  public void revokeGrant(GrantRevocation revocation, Reply<GrantRevocation> reply) {
-    enqueue(
-        revocations,
-        new GrantOrder.Revoke(revocation),
-        reply.continueWith(_ -> reply.succeed(revocation)));
-  }
-
-  public void setPolicy(PolicyOrder order, Reply<PolicyOrder> reply) {
-    requireEnabled();
-    context.permissions().get().requireRole(order.terms().signer(), Permissions.Role.COMPLIANCE);
-    enqueue(others, new GrantOrder.SetPolicy(order), reply.continueWith(_ -> reply.succeed(order)));
+  /** Logs a revocation or a policy order, whose signature the caller has verified. */
+  public void logVerifiedOrder(GrantOrder order, Reply<Inclusion> reply) {
+    if (order instanceof GrantOrder.SetPolicy(PolicyOrder policy)) {
+      requireEnabled();
+      context.permissions().get().requireRole(policy.terms().signer(), Permissions.Role.COMPLIANCE);
+    }
+    enqueue(order, reply);
   }
 
   boolean hasInput() {
-    return !revocations.isEmpty() || !others.isEmpty() || !checkedDevices.isEmpty();
+    return !urgent.isEmpty() || !others.isEmpty() || !checkedDevices.isEmpty();
   }
 
   /** It may run several times in a round. */
   void startRound(Verifier verifier) {
-    takeRequests(revocations, 2 * MAX_PER_ROUND, verifier);
-    takeRequests(others, MAX_PER_ROUND, verifier);
+    while (!others.isEmpty() && roundChecks.size() < MAX_PER_ROUND) {
+      Request request = others.remove();
+      roundChecks.put(request, verifier.addCheck(1, request.order::addTo));
+    }
   }
 
   /** Returns the orders that the round's batch must hold. */
   List<GrantOrder> finishRound() {
-    if (roundChecks.isEmpty() && checkedDevices.isEmpty()) {
+    if (urgent.isEmpty() && roundChecks.isEmpty() && checkedDevices.isEmpty()) {
       return List.of();
     }
     List<Request> accepted = new ArrayList<>();
+    while (!urgent.isEmpty() && accepted.size() < 2 * MAX_PER_ROUND) {
+      accepted.add(urgent.pollFirstEntry().getValue());
+    }
     roundChecks.forEach(
         (request, check) -> {
           if (admitRequest(request, check.isValid())) {
@@ -138,8 +141,14 @@ public final class GrantOrders {
           }
         });
     roundChecks.clear();
-    while (!checkedDevices.isEmpty() && accepted.size() < 2 * MAX_PER_ROUND) {
-      accepted.add(checkedDevices.remove());
+    while (!checkedDevices.isEmpty() && accepted.size() < 3 * MAX_PER_ROUND) {
+      Request request = checkedDevices.remove();
+      Revocation.Terms key = toKeyTerms(((GrantOrder.Register) request.order).grants().terms());
+      if (isRevokedSinceLookup(key, accepted)) {
+        request.reply.fail(createRevokedKeyError(key));
+      } else {
+        accepted.add(request);
+      }
     }
     proposed.addAll(accepted);
     return accepted.stream().map(Request::order).toList();
@@ -148,16 +157,15 @@ public final class GrantOrders {
   /** Completes the oldest proposed orders. {@code block} is their batch's last, and is released. */
   void onReleased(List<OrderResult> results, @Nullable ProvenBlock block) {
     for (OrderResult result : results) {
-      Reply<Optional<Inclusion>> reply = proposed.remove().reply;
+      Reply<Inclusion> reply = proposed.remove().reply;
       switch (result.decision()) {
         case OrderDecision.Logged(Entry entry) -> {
-          if (entry instanceof Entry.GrantRevoked revocation && revocation.device() != null) {
-            revoked.onRevoked(Objects.requireNonNull(revocation.toRevocationTerms()));
+          if (entry instanceof Entry.DelegateRevoked(Revocation revocation)) {
+            revoked.onRevoked(revocation.terms());
           }
-          reply.succeed(
-              Optional.of(Objects.requireNonNull(block).getInclusion(result.entryIndex())));
+          reply.succeed(Objects.requireNonNull(block).getInclusion(result.entryIndex()));
         }
-        case OrderDecision.Redundant _ -> reply.succeed(Optional.empty());
+
         case OrderDecision.Rejected(ApiError error) -> reply.fail(error);
       }
     }
@@ -171,7 +179,7 @@ public final class GrantOrders {
     }
   }
 
-  private void enqueue(Deque<Request> queue, GrantOrder order, Reply<Optional<Inclusion>> reply) {
+  private void enqueue(GrantOrder order, Reply<Inclusion> reply) {
     if (!order.getNetworkId().equals(state.getNetworkId())) {
       reply.fail(
           ApiError.of(
@@ -185,18 +193,16 @@ public final class GrantOrders {
                   + state.getRules().getVersion()
                   + ", expected 4 or more",
               1_000));
-    } else if (queue.size() >= MAX_QUEUE_LENGTH) {
+    } else if (order.isUrgent(state)
+        && urgent.size() < MAX_QUEUE_LENGTH
+        && !urgent.containsKey(order.getTerms())) {
+      urgent.put(order.getTerms(), new Request(order, replies.track(reply)));
+      onInput.run();
+    } else if (others.size() >= MAX_QUEUE_LENGTH) {
       failOverloaded(reply);
     } else {
-      queue.add(new Request(order, replies.track(reply)));
+      others.add(new Request(order, replies.track(reply)));
       onInput.run();
-    }
-  }
-
-  private void takeRequests(Deque<Request> queue, int maxCheckCount, Verifier verifier) {
-    while (!queue.isEmpty() && roundChecks.size() < maxCheckCount) {
-      Request request = queue.remove();
-      roundChecks.put(request, verifier.addCheck(1, request.order::addTo));
     }
   }
 
@@ -204,12 +210,13 @@ public final class GrantOrders {
   private boolean admitRequest(Request request, boolean isSigned) {
     Address channel = request.order.getChannel();
     if (!isSigned) {
-      request.reply.fail(
-          ApiError.of(
-              ErrorCode.BAD_SIGNATURE, "a signature of the order for " + channel + " is invalid"));
+      request.reply.fail(request.order.toSignatureError());
     } else if (request.order instanceof GrantOrder.SetPolicy) {
       return true;
     } else if (state.findChannel(channel.key()) == null) {
+      if (request.order instanceof GrantOrder.RevokeKey) {
+        return admitUnopenedRevocation(request);
+      }
       // Anyone can sign for a channel that has not opened, so this must not cost a log entry.
       request.reply.fail(
           ApiError.of(
@@ -233,17 +240,12 @@ public final class GrantOrders {
     }
     keyLookupCount++;
     revoked.readRevocation(
-        new Revocation.Terms(terms.networkId(), terms.channel(), terms.grantee()),
+        toKeyTerms(terms),
         new Reply<>() {
           @Override
           public void succeed(Boolean isRevoked) {
             if (isRevoked) {
-              fail(
-                  ApiError.of(
-                      ErrorCode.ORDER_REJECTED,
-                      "the owner has revoked the key "
-                          + terms.grantee()
-                          + "; give the device a new one"));
+              fail(createRevokedKeyError(toKeyTerms(terms)));
               return;
             }
             keyLookupCount--;
@@ -257,6 +259,34 @@ public final class GrantOrders {
             request.reply.fail(error);
           }
         });
+  }
+
+  /** Without this, a grant that is in flight beside its key's revocation could follow it. */
+  private boolean isRevokedSinceLookup(Revocation.Terms key, List<Request> accepted) {
+    return revoked.isCachedAsRevoked(key)
+        || Stream.concat(proposed.stream(), accepted.stream())
+            .anyMatch(request -> request.order.getTerms().equals(key));
+  }
+
+  /** Such a channel may have delegates already. */
+  private boolean admitUnopenedRevocation(Request request) {
+    long time = context.env().loop().currentTimeMillis();
+    if (Math.abs(time - lastUnopenedTime) < RevocationQueue.UNOPENED_INTERVAL_MILLIS) {
+      failOverloaded(request.reply);
+      return false;
+    }
+    lastUnopenedTime = time;
+    return true;
+  }
+
+  private static Revocation.Terms toKeyTerms(Grant.Terms device) {
+    return new Revocation.Terms(device.networkId(), device.channel(), device.grantee());
+  }
+
+  private static ApiError createRevokedKeyError(Revocation.Terms key) {
+    return ApiError.of(
+        ErrorCode.ORDER_REJECTED,
+        "the owner has revoked the key " + key.delegate() + "; give the device a new one");
   }
 
   private static void failOverloaded(Reply<?> reply) {

@@ -19,7 +19,7 @@ final class RevocationQueue {
   private static final int MAX_PER_ROUND = 64;
 
   /** Anyone can sign for a channel that has not opened, so all of those share one rate. */
-  private static final int UNOPENED_INTERVAL_MILLIS = 100;
+  static final int UNOPENED_INTERVAL_MILLIS = 100;
 
   private record Order(Revocation revocation, Reply<Revocation> reply) {}
 

@@ -15,15 +15,13 @@ import io.nereid.zone.state.ExecutionRules;
  * @param maxGrants the grants that the channels share, beyond two each
  * @param maxRules the newest rules that it offers to its peers. Older ones stand for an earlier
  *     release in the simulation
- * @param acceptsSplits set only by tests, since no SDK signs a split
  */
 public record ZoneOptions(
     SnapshotPolicy snapshots,
     long entriesPerUpload,
     int maxChannels,
     int maxGrants,
-    ExecutionRules maxRules,
-    boolean acceptsSplits) {
+    ExecutionRules maxRules) {
   public static final int DEFAULT_MAX_GRANTS = 500_000;
 
   public static final ZoneOptions DEFAULT =
@@ -40,7 +38,7 @@ public record ZoneOptions(
 
   public ZoneOptions(
       SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels, ExecutionRules maxRules) {
-    this(snapshots, entriesPerUpload, maxChannels, DEFAULT_MAX_GRANTS, maxRules, false);
+    this(snapshots, entriesPerUpload, maxChannels, DEFAULT_MAX_GRANTS, maxRules);
   }
 
   public ZoneOptions(SnapshotPolicy snapshots, long entriesPerUpload, int maxChannels) {
@@ -48,17 +46,11 @@ public record ZoneOptions(
   }
 
   public ZoneOptions withMaxGrants(int count) {
-    return new ZoneOptions(
-        snapshots, entriesPerUpload, maxChannels, count, maxRules, acceptsSplits);
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, count, maxRules);
   }
 
   public ZoneOptions withMaxRules(ExecutionRules rules) {
-    return new ZoneOptions(
-        snapshots, entriesPerUpload, maxChannels, maxGrants, rules, acceptsSplits);
-  }
-
-  public ZoneOptions withSplits() {
-    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, maxGrants, maxRules, true);
+    return new ZoneOptions(snapshots, entriesPerUpload, maxChannels, maxGrants, rules);
   }
 
   /** Returns the smallest heap limit that is safe with {@code maxChannels}. */

@@ -3,6 +3,7 @@ package io.nereid.zone.state;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.ActivePolicy;
 import io.nereid.protocol.grant.Grant;
@@ -72,6 +73,10 @@ public record ChannelGrants(
         time);
   }
 
+  boolean hasDevice(PublicKey key) {
+    return grants.stream().anyMatch(grant -> grant.isDevice(key));
+  }
+
   boolean isFrozen() {
     return policy != null && policy.terms().frozen();
   }
@@ -110,6 +115,10 @@ public record ChannelGrants(
   ChannelGrants withRevocation(GrantRevocation.Terms terms) {
     return new ChannelGrants(Math.max(lastNumber, terms.number()), policy, grants)
         .withoutGrants(grant -> grant.id().equals(terms.grantId()));
+  }
+
+  ChannelGrants withoutDevice(PublicKey key) {
+    return withoutGrants(grant -> grant.isDevice(key));
   }
 
   ChannelGrants withPolicy(PolicyOrder.Terms terms) {

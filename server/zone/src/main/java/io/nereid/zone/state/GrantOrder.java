@@ -1,5 +1,8 @@
 package io.nereid.zone.state;
 
+import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -14,8 +17,21 @@ public sealed interface GrantOrder {
 
   Address getChannel();
 
+  /** Returns what is signed. */
+  Record getTerms();
+
   /** See {@link GrantChain#addTo}. */
   void addTo(SignatureBatch batch);
+
+  default ApiError toSignatureError() {
+    return ApiError.of(
+        ErrorCode.BAD_SIGNATURE, "a signature of the order for " + getChannel() + " is invalid");
+  }
+
+  /** Returns whether it would now end a grant or replace a policy, if its signature is valid. */
+  default boolean isUrgent(ZoneState state) {
+    return GrantRules.isUrgent(state, this);
+  }
 
   /** Logs a grant, unless the zone's channels already share {@code maxGrants}. */
   @Variant(1)
@@ -28,6 +44,11 @@ public sealed interface GrantOrder {
     @Override
     public Address getChannel() {
       return grants.terms().channel();
+    }
+
+    @Override
+    public Record getTerms() {
+      return grants.terms();
     }
 
     @Override
@@ -46,6 +67,11 @@ public sealed interface GrantOrder {
     @Override
     public Address getChannel() {
       return revocation.terms().channel();
+    }
+
+    @Override
+    public Record getTerms() {
+      return revocation.terms();
     }
 
     @Override
@@ -68,8 +94,37 @@ public sealed interface GrantOrder {
     }
 
     @Override
+    public Record getTerms() {
+      return order.terms();
+    }
+
+    @Override
     public void addTo(SignatureBatch batch) {
       order.addTo(batch);
+    }
+  }
+
+  /** Ends a key's reads and device grants. */
+  @Variant(4)
+  record RevokeKey(Revocation revocation) implements GrantOrder {
+    @Override
+    public Hash getNetworkId() {
+      return revocation.terms().networkId();
+    }
+
+    @Override
+    public Address getChannel() {
+      return revocation.terms().channel();
+    }
+
+    @Override
+    public Record getTerms() {
+      return revocation.terms();
+    }
+
+    @Override
+    public void addTo(SignatureBatch batch) {
+      revocation.addTo(batch);
     }
   }
 }

@@ -2,12 +2,13 @@ package io.nereid.zone.state;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.PolicyView;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.grant.ActiveGrant;
-import io.nereid.protocol.grant.ActivePolicy;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantRevocation;
@@ -42,7 +43,23 @@ final class GrantRules {
           rules.decideGrant(grants, maxGrants);
       case GrantOrder.Revoke(GrantRevocation revocation) -> rules.decideRevocation(revocation);
       case GrantOrder.SetPolicy(PolicyOrder policy) -> rules.decidePolicy(policy);
+      case GrantOrder.RevokeKey(Revocation revocation) ->
+          new OrderDecision.Logged(new Entry.DelegateRevoked(revocation));
     };
+  }
+
+  static boolean isUrgent(ZoneState state, GrantOrder order) {
+    ChannelGrants row = state.getGrants(order.getChannel().key());
+    boolean changesRow =
+        switch (order) {
+          case GrantOrder.Register _ -> false;
+          case GrantOrder.Revoke(GrantRevocation it) -> row.findGrant(it.terms().grantId()) != null;
+          case GrantOrder.RevokeKey(Revocation it) -> row.hasDevice(it.terms().delegate());
+          case GrantOrder.SetPolicy(PolicyOrder it) ->
+              it.terms().number() == new PolicyView(row.policy()).computeNextNumber();
+        };
+    return changesRow
+        && decideOrder(state, order, state.getHead().time()) instanceof OrderDecision.Logged;
   }
 
   private OrderDecision decideGrant(GrantChain grants, int maxGrants) {
@@ -129,51 +146,47 @@ final class GrantRules {
     if (state.findChannel(address.key()) == null) {
       return rejectUnknownChannel();
     }
+    OrderDecision logged = new OrderDecision.Logged(new Entry.GrantRevoked(revocation));
     if (grant == null && terms.number() <= row.lastNumber()) {
-      return new OrderDecision.Redundant();
+      // A lost response needs a proof, and the row no longer names the signers.
+      return logged;
+    }
+    if (grant != null && grant.terms().kind() == Grant.Kind.DEVICE) {
+      return reject("grant %s is a device, which ends by its key's revocation", terms.grantId());
     }
     if (!isAuthorized(terms.signer(), grant)) {
       return reject("signer %s cannot end grant %s", terms.signer(), terms.grantId());
     }
     long priorNumber = grant == null ? row.lastNumber() : grant.terms().number() - 1;
-    if (terms.number() != priorNumber + 1) {
-      return rejectNumber(terms.number(), priorNumber);
-    }
-    PublicKey device =
-        grant != null && grant.terms().kind() == Grant.Kind.DEVICE ? grant.terms().grantee() : null;
-    return new OrderDecision.Logged(new Entry.GrantRevoked(revocation, device));
+    return terms.number() == priorNumber + 1 ? logged : rejectNumber(terms.number(), priorNumber);
   }
 
-  /** {@code grant} is null if it is not logged. */
+  /** {@code grant} is null if it is not logged, and may then be one that the owner has signed. */
   private boolean isAuthorized(PublicKey signer, @Nullable ActiveGrant grant) {
     boolean isOwner = signer.equals(address.key());
-    boolean isDevice =
-        row.grants().stream()
-            .anyMatch(
-                it ->
-                    it.terms().kind() == Grant.Kind.DEVICE
-                        && it.terms().grantee().equals(signer)
-                        && it.isValidAt(time));
     if (grant == null) {
-      return isOwner || isDevice;
+      return isOwner;
     }
-    boolean isGrantee = signer.equals(grant.terms().grantee());
-    return switch (grant.terms().kind()) {
-      case DEVICE -> isOwner;
-      case MANDATE -> isOwner || isDevice || isGrantee;
-      case HOLD -> isGrantee;
-    };
+    return signer.equals(grant.terms().grantee())
+        || (grant.terms().kind() == Grant.Kind.MANDATE
+            && (isOwner
+                || row.grants().stream()
+                    .anyMatch(it -> it.isDevice(signer) && it.isValidAt(time))));
   }
 
   private OrderDecision decidePolicy(PolicyOrder order) {
-    ActivePolicy current = row.policy();
-    if (current != null && current.terms().equals(order.terms())) {
-      return new OrderDecision.Redundant();
+    PolicyView current = new PolicyView(row.policy());
+    PolicyOrder.Terms terms = order.terms();
+    Hash priorHash = current.computePriorHash();
+    if (!terms.computeHash().equals(priorHash)) {
+      if (terms.number() != current.computeNextNumber()) {
+        return rejectNumber(terms.number(), current.computeNextNumber() - 1);
+      }
+      if (!terms.priorHash().equals(priorHash)) {
+        return reject("prior_hash is %s, expected %s", terms.priorHash(), priorHash);
+      }
     }
-    long lastNumber = current == null ? 0 : current.terms().number();
-    return order.terms().number() == lastNumber + 1
-        ? new OrderDecision.Logged(new Entry.PolicySet(order))
-        : rejectNumber(order.terms().number(), lastNumber);
+    return new OrderDecision.Logged(new Entry.PolicySet(order));
   }
 
   private OrderDecision rejectUnknownChannel() {

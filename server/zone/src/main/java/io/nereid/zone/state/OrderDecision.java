@@ -8,9 +8,6 @@ public sealed interface OrderDecision {
   /** {@code entry} is in the batch's last block. */
   record Logged(Entry entry) implements OrderDecision {}
 
-  /** The state is already as the order asks. */
-  record Redundant() implements OrderDecision {}
-
   /** It has no entry, and changed nothing. */
   record Rejected(ApiError error) implements OrderDecision {}
 }

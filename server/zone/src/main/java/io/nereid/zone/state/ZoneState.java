@@ -1,5 +1,6 @@
 package io.nereid.zone.state;
 
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.Books;
 import io.nereid.protocol.block.BooksAccumulator;
@@ -328,13 +329,18 @@ public final class ZoneState {
       case Entry.StateDigest digest -> applyDigest(digest);
       case Entry.Granted(GrantChain chain) ->
           updateGrants(chain.terms().channel(), it -> it.withGrant(chain.terms(), blockTime));
-      case Entry.GrantRevoked(GrantRevocation revocation, _) ->
+      case Entry.GrantRevoked(GrantRevocation revocation) ->
           updateGrants(revocation.terms().channel(), it -> it.withRevocation(revocation.terms()));
       case Entry.PolicySet(PolicyOrder order) -> {
         storeChannel(getChannel(order.terms().channel()));
         updateGrants(order.terms().channel(), it -> it.withPolicy(order.terms()));
       }
-      case Entry.Arrival _, Entry.Checkpoint _, Entry.DelegateRevoked _ -> {}
+      case Entry.DelegateRevoked(Revocation(Revocation.Terms terms, _)) -> {
+        if (getGrants(terms.channel().key()).hasDevice(terms.delegate())) {
+          updateGrants(terms.channel(), it -> it.withoutDevice(terms.delegate()));
+        }
+      }
+      case Entry.Arrival _, Entry.Checkpoint _ -> {}
     }
     books.apply(entry);
     entryCount++;

@@ -12,8 +12,9 @@ import static io.nereid.zone.state.Decision.Skipped.UNKNOWN_PRIOR_STATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.ApiError;
+import io.nereid.protocol.api.PolicyView;
+import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
-import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Split;
@@ -116,12 +117,9 @@ class GrantRulesTest {
     assertThat(logGrant(phone)).isEqualTo(LOGGED);
     assertThat(pay(phone, 1)).isEqualTo(GRANT_LIMIT);
 
-    assertThat(revoke(phone, alice.key)).isEqualTo(LOGGED);
-
-    assertThat(zone.blocks.getLast().getEntry(0))
-        .extracting(it -> ((Entry.GrantRevoked) it).device())
-        .isEqualTo(phone.key.getPublicKey());
-    assertThat(revoke(phone, alice.key)).isEqualTo("redundant");
+    assertThat(revoke(phone, alice.key)).contains("its key's revocation");
+    assertThat(revokeKey(phone)).isEqualTo(LOGGED);
+    assertThat(revokeKey(phone)).isEqualTo(LOGGED);
     assertThat(logGrant(phone)).contains("has ended");
     zone.time += PERIOD;
     assertThat(pay(phone, 1)).isEqualTo(GRANT_ABSENT);
@@ -142,9 +140,20 @@ class GrantRulesTest {
     assertThat(logGrant(later)).startsWith("deadline is");
   }
 
+  @Test
+  void deviceCannotUseUpTheOwnersNextNumber() {
+    Limits limits = new Limits(1, 1, 0);
+    Grantee phone = addGrant(DEVICE, null, limits);
+    Grantee replacement = signGrant(DEVICE, null, limits, 2);
+
+    assertThat(revoke(replacement, phone.key)).contains("cannot end");
+
+    assertThat(logGrant(replacement)).isEqualTo(LOGGED);
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "DEVICE, true, false, false",
+    "DEVICE, false, false, false",
     "MANDATE, true, true, true",
     "HOLD, false, false, true"
   })
@@ -175,7 +184,7 @@ class GrantRulesTest {
     assertThat(List.of(pay(mandate, 71), pay(mandate, 70), pay(phone, 1)))
         .containsExactly(GRANT_LIMIT, DEBITED, GRANT_LIMIT);
     assertThat(logGrant(signGrant(HOLD, phone, new Limits(1, 1, 0), 4))).startsWith("grant_limit");
-    revoke(phone, alice.key);
+    revokeKey(phone);
 
     assertThat(List.of(pay(mandate, 1), pay(hold, 30), pay(hold, 1)))
         .containsExactly(GRANT_ABSENT, DEBITED, GRANT_ABSENT);
@@ -241,7 +250,9 @@ class GrantRulesTest {
     assertThat(List.of(pay(phone, 1), pay(hold, 1)))
         .containsExactly(RefusalReason.CHANNEL_EXITING, GRANT_ABSENT);
     assertThat(logGrant(signGrant(DEVICE, null, limits, 3))).contains("has an exit");
-    assertThat(revoke(phone, alice.key)).isEqualTo(LOGGED);
+    assertThat(getRow().grants()).hasSize(1);
+    revokeKey(phone);
+    assertThat(getRow().grants()).isEmpty();
   }
 
   @Test
@@ -260,8 +271,14 @@ class GrantRulesTest {
     assertThat(logGrant(signGrant(HOLD, null, new Limits(1, 1, 0), 2)))
         .startsWith("channel_frozen");
     assertThat(zone.submit(shop.sign(alice.address, 5))).isEqualTo(DEBITED);
-    assertThat(revoke(phone, alice.key)).isEqualTo(LOGGED);
-    assertThat(setPolicy(alice, 1, true, null)).isEqualTo("redundant");
+    revokeKey(phone);
+    assertThat(getRow().grants()).isEmpty();
+    ChannelGrants frozen = getRow();
+    assertThat(
+            describeDecision(
+                new GrantOrder.SetPolicy(frozen.policy().terms().sign(ZoneFixture.ZONE_KEY))))
+        .isEqualTo(LOGGED);
+    assertThat(getRow()).isEqualTo(frozen);
     assertThat(setPolicy(alice, 2, false, null)).isEqualTo(LOGGED);
     assertThat(setPolicy(alice, 1, true, null)).isEqualTo("number is 1, expected 3");
     assertThat(pay(null, 1)).isEqualTo(DEBITED);
@@ -459,6 +476,12 @@ class GrantRulesTest {
         new GrantOrder.Revoke(GrantRevocation.sign(grantee.grants.terms(), signer)));
   }
 
+  private String revokeKey(Grantee device) {
+    Revocation.Terms terms =
+        new Revocation.Terms(ZoneFixture.NETWORK_ID, alice.address, device.key.getPublicKey());
+    return describeDecision(new GrantOrder.RevokeKey(Revocation.sign(terms, alice.key)));
+  }
+
   private String setPolicy(ZoneFixture.Owner owner, long number, boolean isFrozen, Limits limits) {
     SigningKey key = ZoneFixture.ZONE_KEY;
     return describeDecision(
@@ -467,6 +490,9 @@ class GrantRulesTest {
                     ZoneFixture.NETWORK_ID,
                     owner.address,
                     number,
+                    new PolicyView(zone.machine.getState().getGrants(owner.address.key()).policy())
+                        .computePriorHash(),
+                    Hash.generate(zone.random),
                     key.getPublicKey(),
                     isFrozen,
                     limits)
@@ -476,7 +502,7 @@ class GrantRulesTest {
   private String describeDecision(GrantOrder order) {
     return switch (zone.submitOrder(order)) {
       case OrderDecision.Logged _ -> LOGGED;
-      case OrderDecision.Redundant _ -> "redundant";
+
       case OrderDecision.Rejected(ApiError error) -> error.message();
     };
   }

@@ -13,10 +13,10 @@ import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.VerificationException;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.protocol.grant.GrantRevocation;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.calls.CallFixture.Account;
@@ -111,9 +111,9 @@ final class HttpCalls implements AutoCloseable {
         index ->
             fetchJson(
                 createPost(
-                    leader + "/v1/grant-revocations",
-                    GrantRevocation.sign(terms.apply(index), signer.key())),
-                GrantRevocation.class));
+                    leader + "/v1/key-revocations",
+                    signer.signRevocation(terms.apply(index).grantee())),
+                Inclusion.class));
   }
 
   void timeAudit() {

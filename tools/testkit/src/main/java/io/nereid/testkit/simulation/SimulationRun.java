@@ -77,7 +77,7 @@ public final class SimulationRun {
         new SimulatedCluster(
             simulation,
             scenario.cluster(),
-            scenario.zoneOptions().withSplits(),
+            scenario.zoneOptions(),
             SharedBucket.configureStore(simulation, scenario.storeOptions(), () -> isHealed));
     HistoryChecker checker =
         new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());

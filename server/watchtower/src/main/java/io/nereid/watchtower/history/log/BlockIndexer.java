@@ -16,7 +16,6 @@ import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.RecordArray;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** Derives the index records of one block. */
@@ -96,12 +95,6 @@ public final class BlockIndexer {
           addLink(Kind.DELIVERIES, delivered.recipientZone(), delivered.linkSequence(), offset);
       case Entry.DelegateRevoked(Revocation revocation) ->
           records.add(keys.getRevocationKey(revocation.terms()), height, height, offset);
-      case Entry.GrantRevoked revoked when revoked.device() != null ->
-          records.add(
-              keys.getRevocationKey(Objects.requireNonNull(revoked.toRevocationTerms())),
-              height,
-              height,
-              offset);
       case Entry.Refusal refusal ->
           records.add(keys.getTransferKey(refusal.transferId()), zone, height, offset);
       case Entry.Checkpoint checkpoint ->
