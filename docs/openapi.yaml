@@ -127,12 +127,61 @@ paths:
           content:
             application/json: { schema: { $ref: 'schemas.json#/Inclusion' } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/draws/prepare:
+    post:
+      operationId: prepareDraw
+      tags: [zone]
+      description: >-
+        As the grantee of a mandate or a hold, get the payment of a reference, or else the terms of a transfer on the channel's head, with their encrypted opening. It changes nothing.
+        `grant_ended` means that the grant has not paid the reference, and never will.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/DrawRequest' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/PreparedDraw' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/draws:
+    post:
+      operationId: submitDraw
+      tags: [zone]
+      description: >-
+        Submit the signed terms of `prepareDraw`. Repeating it is safe. After `sequence_taken`, or a refusal as `expired`, prepare again.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/Draw' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/Outcome' } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/grant-status:
+    post:
+      operationId: getGrantStatus
+      tags: [zone]
+      description: >-
+        As the grantee of a mandate or a hold, read its state and what its period still allows.
+      requestBody:
+        required: true
+        content:
+          application/json: { schema: { $ref: 'schemas.json#/GrantQuery' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: 'schemas.json#/GrantStatus' } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/grants:
     post:
       operationId: logGrant
       tags: [zone]
       description: >-
-        Log a device's grant. The answer proves its inclusion in a released block. Repeating it is safe.
+        Log a device, a mandate or a hold. The answer proves its inclusion in a released block. Repeating it is safe.
       requestBody:
         required: true
         content:

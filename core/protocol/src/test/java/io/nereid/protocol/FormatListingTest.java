@@ -21,6 +21,7 @@ import io.nereid.protocol.audit.HeadAttestation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
@@ -30,7 +31,12 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.grant.Draw;
+import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.grant.GrantQuery;
+import io.nereid.protocol.grant.GrantStatus;
+import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.LedgerBlock;
@@ -80,6 +86,14 @@ class FormatListingTest {
             SplitReceipt.class,
             GrantEvidence.class,
             GrantList.class,
+            DrawRequest.class,
+            DrawRequest.Terms.class,
+            PreparedDraw.class,
+            PreparedDraw.Unpaid.Terms.class,
+            Draw.class,
+            GrantQuery.class,
+            GrantQuery.Terms.class,
+            GrantStatus.class,
             PolicyView.class,
             ServiceToken.class,
             Entry.class,
@@ -111,6 +125,9 @@ class FormatListingTest {
   private String describeType(Class<?> type) {
     if (PRIMITIVES.containsKey(type)) {
       return PRIMITIVES.get(type);
+    }
+    if (type == Bytes.class) {
+      return "bytes";
     }
     String name = TypeNames.getTypeName(type);
     if (type != PublicKey.class && type != SignedTransfer.class && !definitions.containsKey(name)) {

@@ -45,10 +45,15 @@ import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
+import io.nereid.protocol.grant.Draw;
+import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.protocol.ledger.Claim;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
@@ -118,6 +123,11 @@ class JsonSchemaTest {
             GrantEvidence.class,
             GrantRevocation.class,
             GrantList.class,
+            DrawRequest.class,
+            PreparedDraw.class,
+            Draw.class,
+            GrantQuery.class,
+            GrantStatus.class,
             PolicyOrder.class,
             PolicyView.class,
             FeedPage.class,

@@ -8,6 +8,8 @@ import io.nereid.client.wallet.DeviceOptions;
 import io.nereid.client.wallet.EvidenceBackup;
 import io.nereid.client.wallet.EvidenceSource;
 import io.nereid.client.wallet.ExitResult;
+import io.nereid.client.wallet.HoldOptions;
+import io.nereid.client.wallet.MandateOptions;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
@@ -17,12 +19,14 @@ import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
 import java.nio.file.Path;
@@ -258,7 +262,27 @@ public final class Wallet implements AutoCloseable {
     return connection.await(() -> core.revokeDevice(device, timeout));
   }
 
-  /** Returns the channel's devices and policy, with what each has spent. */
+  /** The blocking form of {@link AsyncWallet#createMandate}. */
+  public GrantEvidence createMandate(MandateOptions options) {
+    return connection.await(() -> core.createMandate(options, timeout));
+  }
+
+  /** The blocking form of {@link AsyncWallet#placeHold}. */
+  public GrantEvidence placeHold(HoldOptions options) {
+    return connection.await(() -> core.placeHold(options, timeout));
+  }
+
+  /** The blocking form of {@link AsyncWallet#endMandate}. */
+  public boolean endMandate(Hash grantId) {
+    return connection.await(() -> core.endMandate(grantId, timeout));
+  }
+
+  /** Returns the calls that draw on other channels' mandates and holds. */
+  public BlockingPayee getPayee() {
+    return new BlockingPayee(connection, core.getPayee(), () -> timeout);
+  }
+
+  /** Returns the channel's grants and policy, with what each has spent. */
   public GrantList listGrants() {
     return connection.await(() -> core.getReader().listGrants(timeout));
   }

@@ -107,6 +107,10 @@ final class GatewayApi {
     routes.forward(GrantOperations.SET_POLICY, it -> getReplicas(it.terms().channel()));
     routes.forward(GrantOperations.READ_POLICY, it -> getReplicas(it.channel()));
     routes.forwardRead(GrantOperations.LIST_GRANTS, read -> read);
+    routes.forward(GrantOperations.PREPARE_DRAW, it -> getReplicas(it.grants().terms().channel()));
+    routes.forward(GrantOperations.SUBMIT_DRAW, it -> getReplicas(it.terms().sender()));
+    routes.forward(
+        GrantOperations.READ_GRANT_STATUS, it -> getReplicas(it.grants().terms().channel()));
   }
 
   private Backend getReplicas(Address channel) {

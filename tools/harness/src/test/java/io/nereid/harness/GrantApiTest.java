@@ -192,8 +192,8 @@ class GrantApiTest extends ZoneFixture {
     assertThat(
             readError(post("/v1/grants", new GrantChain(device.grant(), device.grant()))).message())
         .contains("device_id");
-    assertThat(readError(post("/v1/grants", signGrant(Grant.Kind.MANDATE, alice.key))).code())
-        .isEqualTo(ErrorCode.NOT_ENABLED);
+    assertThat(readError(post("/v1/grants", signGrant(Grant.Kind.MANDATE, phone))).code())
+        .isEqualTo(ErrorCode.BAD_SIGNATURE);
     assertThat(
             readError(post("/v1/grant-revocations", GrantRevocation.sign(device.terms(), phone)))
                 .code())

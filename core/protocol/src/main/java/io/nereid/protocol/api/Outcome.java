@@ -13,6 +13,7 @@ import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A zone's answer to a {@link Submission}. Submitting the same transfer again is always safe. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "status")
@@ -69,6 +70,20 @@ public sealed interface Outcome {
       case RECLAIMED -> new Reclaimed(debit);
       case DELIVERED -> new Delivered(debit);
     };
+  }
+
+  /** Returns the transfer's own debit, if the chain has advanced by it. */
+  default @Nullable DebitEvidence findDebit() {
+    if (this instanceof Final paid) {
+      return paid.receipt().debit();
+    } else if (this instanceof Pending pending) {
+      return pending.debit();
+    } else if (this instanceof Withdrawal withdrawal) {
+      return withdrawal.debit();
+    } else if (this instanceof Reclaimed reclaimed) {
+      return reclaimed.debit();
+    }
+    return this instanceof Delivered delivered ? delivered.debit() : null;
   }
 
   /** Checks that this outcome's evidence decides {@code submitted}, which the caller signed. */

@@ -50,6 +50,7 @@ public enum Domain {
   REPLICA_STATE(0x6b, 1),
   LATTICE_SUM(0x6c, 1),
   GRANT_ROW(0x6d, 1),
+  OPENING_KEY(0x6e, 1),
   LEDGER_HEADER(0x20, 1),
   LEDGER_SUMMARY(0x21, 1),
   LEDGER_EVENTS(0x22, 1),
@@ -72,6 +73,9 @@ public enum Domain {
   INVOICE_V2(0x32, 2),
   REVOCATION(0x33, 1),
   SEARCH(0x34, 1),
+  DRAW_REQUEST(0x35, 1),
+  PREPARED_DRAW(0x36, 1),
+  GRANT_QUERY(0x37, 1),
 
   TOPOLOGY(0x70, 1),
   SUPPORT_LOOKUP(0x71, 1),

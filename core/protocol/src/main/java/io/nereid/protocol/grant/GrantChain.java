@@ -3,6 +3,7 @@ package io.nereid.protocol.grant;
 import static io.nereid.protocol.core.VerificationException.require;
 
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
@@ -25,6 +26,25 @@ public record GrantChain(Grant grant, @Nullable Grant device) {
 
   public int countGrants() {
     return device == null ? 1 : 2;
+  }
+
+  /** Returns the most that one transfer may pay. */
+  public long computePaymentLimit() {
+    long limit = terms().limits().paymentLimit();
+    return device == null ? limit : Math.min(limit, device.terms().limits().paymentLimit());
+  }
+
+  /** Returns the recipient of a mandate or a hold, or throws {@link MalformedException}. */
+  public Address requireRecipient() {
+    Address recipient = terms().recipient();
+    if (terms().kind() == Grant.Kind.DEVICE
+        || recipient == null
+        || recipient.equals(terms().channel())) {
+      throw new MalformedException(
+          "kind is %s and recipient is %s, expected a mandate or a hold for another channel"
+              .formatted(terms().kind(), recipient));
+    }
+    return recipient;
   }
 
   /**
@@ -80,8 +100,7 @@ public record GrantChain(Grant grant, @Nullable Grant device) {
         transfer.grantId(),
         id);
     requireChannel(terms, transfer.networkId(), transfer.sender());
-    long limit = terms.limits().paymentLimit();
-    limit = device == null ? limit : Math.min(limit, device.terms().limits().paymentLimit());
+    long limit = computePaymentLimit();
     require(
         transfer.amount() <= limit,
         "amount is %d, above the payment_limit %d",

@@ -108,6 +108,7 @@ public final class WalletStore implements AutoCloseable {
   private long gapStart;
   private long gapEnd;
   private @Nullable StateEvidence confirmedState;
+  private @Nullable StoredDraws draws;
 
   /** Opens or creates the store of {@code address}. The transfers in flight become orphans. */
   public WalletStore(NetworkClient network, Disk directory, int segmentBytes, Address address) {
@@ -208,6 +209,14 @@ public final class WalletStore implements AutoCloseable {
 
   public UnpaidWithdrawals getWithdrawals() {
     return withdrawals;
+  }
+
+  /** Reads them at the first call, since most wallets have none. */
+  public StoredDraws getDraws() {
+    if (draws == null) {
+      draws = new StoredDraws(log);
+    }
+    return draws;
   }
 
   public long getConfirmedSequence() {

@@ -22,7 +22,8 @@ public enum AbandonReason {
   GRANT_INACTIVE("the grant is not valid at this time"),
   GRANT_LIMIT("the amount exceeds a limit of the grant"),
   CHANNEL_FROZEN("the operator has frozen the channel's debits"),
-  POLICY_LIMIT("the amount exceeds a limit that the operator has set for the channel");
+  POLICY_LIMIT("the amount exceeds a limit that the operator has set for the channel"),
+  GRANT_ENDED("the mandate or hold has ended");
 
   private final String description;
 

@@ -14,6 +14,7 @@ import io.nereid.client.rpc.SealMonitor;
 import io.nereid.client.store.KeyValueLog;
 import io.nereid.client.store.OrphanedTransfers;
 import io.nereid.client.store.WalletStore;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
@@ -22,6 +23,7 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
@@ -30,10 +32,12 @@ import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +72,7 @@ public final class AsyncWallet implements AutoCloseable {
   private final LedgerOperations ledgerOperations;
   private final PaymentFinder finder;
   private final CreditFetcher creditFetcher;
+  private final Payee payee;
 
   /**
    * Opens or creates the store in {@code directory}, which nothing else may have open. It sends
@@ -110,6 +115,7 @@ public final class AsyncWallet implements AutoCloseable {
     this.store = context.store();
     this.refresher = context.refresher();
     this.payments = new PaymentQueue(context);
+    this.payee = new Payee(context);
     this.ledgerOperations = new LedgerOperations(context);
     this.finder = new PaymentFinder(context, payments, ledgerOperations);
     this.creditFetcher = new CreditFetcher(network, store, refresher.getZoneReader());
@@ -254,7 +260,42 @@ public final class AsyncWallet implements AutoCloseable {
   public CompletableFuture<DeviceAuthorization> addDevice(
       PublicKey device, DeviceOptions options, Duration timeout) {
     requireDeviceKey(device);
-    return new DeviceEnrollment(context, device, options, createDeadline(timeout)).run();
+    return new GrantIssuer(context, options.toDraft(device), createDeadline(timeout))
+        .issueGrant()
+        .thenApply(evidence -> DeviceAuthorization.create(evidence.grants().grant(), owner.key()));
+  }
+
+  /**
+   * Lets a payee charge this channel within limits, and returns the proof to give it. While the
+   * mandate lasts, a repeat with the same options returns it again. A device's mandates spend its
+   * limits, and end with it.
+   */
+  public CompletableFuture<GrantEvidence> createMandate(MandateOptions options, Duration timeout) {
+    return issuePayeeGrant(options.toDraft(), timeout);
+  }
+
+  /**
+   * Reserves a total for a payee, like {@link #createMandate}. It fails with {@code ORDER_REJECTED}
+   * if the balance that is not held, or the rest of a device's limit, is too low.
+   */
+  public CompletableFuture<GrantEvidence> placeHold(HoldOptions options, Duration timeout) {
+    long limit = context.signer().getPaymentLimit();
+    if (options.total() > limit) {
+      throw new ApiException(
+          ErrorCode.ORDER_REJECTED,
+          "grant_limit: total " + options.total() + " exceeds the device's payment_limit " + limit);
+    }
+    return issuePayeeGrant(options.toDraft(), timeout);
+  }
+
+  /** Ends a mandate of this channel. Returns false if the zone lists no grant with that id. */
+  public CompletableFuture<Boolean> endMandate(Hash grantId, Duration timeout) {
+    return new GrantClient(network).endMandate(owner, grantId, timeout);
+  }
+
+  /** Returns the calls that draw on other channels' mandates and holds. */
+  public Payee getPayee() {
+    return payee;
   }
 
   /** See {@link GrantClient#revokeDevice}. */
@@ -487,6 +528,11 @@ public final class AsyncWallet implements AutoCloseable {
       throw new IllegalArgumentException(
           "device is " + device + ", expected a valid key other than the owner's");
     }
+  }
+
+  private CompletableFuture<GrantEvidence> issuePayeeGrant(GrantDraft draft, Duration timeout) {
+    requireValidRecipient(Objects.requireNonNull(draft.recipient()));
+    return new GrantIssuer(context, draft, createDeadline(timeout)).issueGrant();
   }
 
   private void requireValidRecipient(Address recipient) {

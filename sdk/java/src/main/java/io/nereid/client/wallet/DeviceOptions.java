@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.Limits;
 import java.time.Duration;
@@ -11,13 +12,12 @@ import java.time.Duration;
  * @param label a name for the owner's list, which the device's payees see too
  */
 public record DeviceOptions(Limits limits, Duration lifetime, String label) {
-  private static final Duration MAX_LIFETIME = Duration.ofDays(36_500);
-
   public DeviceOptions {
-    if (lifetime.compareTo(Duration.ofMillis(1)) < 0 || lifetime.compareTo(MAX_LIFETIME) > 0) {
-      throw new IllegalArgumentException(
-          "lifetime is " + lifetime + ", expected 1 ms to " + MAX_LIFETIME.toDays() + " days");
-    }
+    GrantDraft.requireLifetime(lifetime, GrantDraft.MAX_LIFETIME);
     Grant.requireValidLabel(label);
+  }
+
+  GrantDraft toDraft(PublicKey device) {
+    return new GrantDraft(Grant.Kind.DEVICE, device, null, limits, lifetime, label);
   }
 }

@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
@@ -83,6 +84,20 @@ public record PaymentResult(
     String message = record.status() == StateRecord.Status.PENDING ? FINALITY_MESSAGE : null;
     return new PaymentResult(
         status, payment, duplicate, null, message, record.state().debit(), record.credit());
+  }
+
+  /** {@code outcome} has a debit, to a channel. */
+  static PaymentResult ofOutcome(Payment payment, Outcome outcome, boolean duplicate) {
+    boolean isPending = outcome instanceof Outcome.Pending;
+    Status settled = outcome instanceof Outcome.Reclaimed ? Status.RECLAIMED : Status.FINAL;
+    return new PaymentResult(
+        isPending ? Status.PENDING : settled,
+        payment,
+        duplicate,
+        null,
+        isPending ? FINALITY_MESSAGE : null,
+        outcome.findDebit(),
+        outcome instanceof Outcome.Final paid ? paid.receipt().credit() : null);
   }
 
   static PaymentResult ofAbandonment(

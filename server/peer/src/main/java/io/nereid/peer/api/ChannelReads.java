@@ -11,10 +11,12 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.runtime.EventLoop;
 import java.lang.classfile.Label;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ public final class ChannelReads {
   private static final int MAX_OPEN_COST = 8_192;
 
   private static final int RETRY_AFTER_MILLIS = 100;
+
+  private static final ApiError INVALID_PAYEE_REQUEST =
+      ApiError.of(
+          ErrorCode.BAD_SIGNATURE, "grants is invalid, or its grantee has not signed the request");
 
   private interface HistoryReader<A, R> {
     void read(ChannelHistory source, A arguments, Reply<R> reply);
@@ -90,6 +96,23 @@ public final class ChannelReads {
                 false,
                 result -> handler.handle(arguments, result),
                 reply));
+  }
+
+  /** Like {@link #addRead}, for a payee's request, whose signatures {@code collector} adds. */
+  public <A, R> void addPayeeRead(
+      Operation<A, R> operation,
+      BiConsumer<A, SignatureBatch> collector,
+      Service.Handler<A, R> handler) {
+    service.addEncoded(
+        operation,
+        (arguments, reply) -> {
+          Reply<R> response = new Response<>(reply, 1, operation::encodeResult);
+          authorizer.verifyRequest(
+              batch -> collector.accept(arguments, batch),
+              INVALID_PAYEE_REQUEST,
+              response.continueWith(
+                  _ -> relay.call(response, result -> handler.handle(arguments, result))));
+        });
   }
 
   /**

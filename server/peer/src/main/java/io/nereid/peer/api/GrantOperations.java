@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.FeedPage;
 import io.nereid.protocol.api.GrantList;
+import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.ServiceToken;
@@ -13,10 +14,15 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.grant.Draw;
+import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantRevocation;
+import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.http.HttpRequest;
 
@@ -66,6 +72,15 @@ public final class GrantOperations {
                       PageQuery.parsePositive(request, "from", 1, StatePage.MAX_SEQUENCE),
                       parseToken(request)));
 
+  public static final Operation<DrawRequest, PreparedDraw> PREPARE_DRAW =
+      createPost(225, Priority.READ, "/v1/draws/prepare", DrawRequest.class, PreparedDraw.class);
+
+  public static final Operation<Draw, Outcome> SUBMIT_DRAW =
+      createPost(226, Priority.WRITE, "/v1/draws", Draw.class, Outcome.class);
+
+  public static final Operation<GrantQuery, GrantStatus> READ_GRANT_STATUS =
+      createPost(227, Priority.READ, "/v1/grant-status", GrantQuery.class, GrantStatus.class);
+
   public record PolicyRead(Address channel, ServiceToken token) {}
 
   public record FeedRead(int zone, long from, ServiceToken token) {
@@ -82,7 +97,12 @@ public final class GrantOperations {
 
   private static <A, R> Operation<A, R> createOrder(
       int id, String path, Class<A> orderType, Class<R> resultType) {
-    return Operation.of(id, Priority.WRITE, orderType, resultType)
+    return createPost(id, Priority.WRITE, path, orderType, resultType);
+  }
+
+  private static <A, R> Operation<A, R> createPost(
+      int id, Priority priority, String path, Class<A> bodyType, Class<R> resultType) {
+    return Operation.of(id, priority, bodyType, resultType)
         .withRoute(
             "POST",
             path,
@@ -96,7 +116,7 @@ public final class GrantOperations {
                         + " bytes, and the limit is "
                         + MAX_JSON_BYTES);
               }
-              return JsonTranscoder.decode(request.body().array(), orderType);
+              return JsonTranscoder.decode(request.body().array(), bodyType);
             });
   }
 }

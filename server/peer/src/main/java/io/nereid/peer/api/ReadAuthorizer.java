@@ -11,6 +11,7 @@ import io.nereid.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,17 @@ public final class ReadAuthorizer {
 
   private static final int FULL_BATCH_SIZE = 32;
 
+  private static final ApiError INVALID_TOKEN =
+      ApiError.of(
+          ErrorCode.UNAUTHORIZED, "the token is not signed by the channel's owner or delegate");
+
+  /** {@code error} is the answer if a signature that {@code collector} adds is invalid. */
   private record Check(
-      List<ReadAuthorization> tokens, @Nullable Hash cacheKey, Reply<Boolean> reply) {}
+      Consumer<SignatureBatch> collector,
+      boolean isSingle,
+      @Nullable Hash cacheKey,
+      ApiError error,
+      Reply<Boolean> reply) {}
 
   private final EventLoop loop;
 
@@ -54,7 +64,14 @@ public final class ReadAuthorizer {
       reply.succeed(true);
       return;
     }
-    queue.add(new Check(tokens, cacheKey, reply));
+    Consumer<SignatureBatch> collector = batch -> tokens.forEach(token -> token.addTo(batch));
+    queue.add(new Check(collector, tokens.size() == 1, cacheKey, INVALID_TOKEN, reply));
+    verifyQueued();
+  }
+
+  /** Like {@link #verify}, for a request that has its own signatures in place of a token. */
+  void verifyRequest(Consumer<SignatureBatch> collector, ApiError error, Reply<Boolean> reply) {
+    queue.add(new Check(collector, true, null, error, reply));
     verifyQueued();
   }
 
@@ -63,7 +80,7 @@ public final class ReadAuthorizer {
       return;
     }
     long delayNanos = nextStartNanos - loop.nanoTime();
-    if (delayNanos > 0 && queue.size() < FULL_BATCH_SIZE && queue.getLast().tokens.size() == 1) {
+    if (delayNanos > 0 && queue.size() < FULL_BATCH_SIZE && queue.getLast().isSingle) {
       if (!isTimerSet) {
         isTimerSet = true;
         loop.schedule(
@@ -80,9 +97,7 @@ public final class ReadAuthorizer {
     queue = new ArrayList<>();
     runningCount++;
     loop.compute(
-        () ->
-            SignatureBatch.verifyGroups(
-                checks, (check, batch) -> check.tokens.forEach(token -> token.addTo(batch))),
+        () -> SignatureBatch.verifyGroups(checks, (check, batch) -> check.collector.accept(batch)),
         valid -> {
           runningCount--;
           for (int i = 0; i < valid.length; i++) {
@@ -94,10 +109,7 @@ public final class ReadAuthorizer {
 
   private void complete(Check check, boolean valid) {
     if (!valid) {
-      check.reply.fail(
-          ApiError.of(
-              ErrorCode.UNAUTHORIZED,
-              "the token is not signed by the channel's owner or delegate"));
+      check.reply.fail(check.error);
       return;
     }
     if (check.cacheKey != null) {

@@ -12,7 +12,11 @@ import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.grant.DrawRequest;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.leader.DrawService;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.GrantOrder;
@@ -40,6 +44,33 @@ record GrantApi(ZoneContext context, EventLoop loop, Relay relay, LeaderCalls ca
     service.add(
         GrantOperations.SET_POLICY, (it, reply) -> logOrder(new GrantOrder.SetPolicy(it), reply));
     service.add(GrantOperations.READ_POLICY, this::readPolicy);
+    addDrawOperations(service, reads);
+  }
+
+  private void addDrawOperations(Service service, ChannelReads reads) {
+    reads.addPayeeRead(
+        GrantOperations.PREPARE_DRAW,
+        DrawRequest::addTo,
+        (request, reply) -> requireDraws(request.grants()).prepareDraw(request, reply));
+    reads.addPayeeRead(
+        GrantOperations.READ_GRANT_STATUS,
+        GrantQuery::addTo,
+        (query, reply) -> requireDraws(query.grants()).readStatus(query, reply));
+    service.add(
+        GrantOperations.SUBMIT_DRAW,
+        (draw, reply) -> {
+          long arrivalNanos = loop.nanoTime();
+          callLeader(
+              draw.terms().sender(),
+              reply,
+              (leader, result) -> leader.getDraws().submitDraw(draw, arrivalNanos, result));
+        });
+  }
+
+  /** Runs on the replica's loop. */
+  private DrawService requireDraws(GrantChain grants) {
+    calls.requireServing(grants.terms().channel());
+    return calls.requireLeader().getDraws();
   }
 
   /** A forged order must not reach the leader, where it would take the place of an urgent one. */

@@ -68,6 +68,7 @@ final class Admission {
   private final FairQueue fairQueue;
   private final OutflowShares outflowShares;
   private final SplitCollector splits;
+  private final SequenceReservations reservations;
   private final RefusalShares refusalShares = new RefusalShares();
   private final Deque<Request> queue = new ArrayDeque<>();
 
@@ -111,15 +112,13 @@ final class Admission {
         };
     this.channelLimit = new ChannelLimit(context, loop, state, links, onReady);
     this.fairQueue = new FairQueue(loop, links.listRoutes(), this::startRequest);
-    this.outflowShares =
-        new OutflowShares(
-            loop,
-            state,
-            netDebitCap,
-            request -> {
-              request.startNanos = loop.nanoTime(); // Its wait is no sign of congestion.
-              onReady.accept(request);
-            });
+    Consumer<Request> onResumed =
+        request -> {
+          request.startNanos = loop.nanoTime(); // Its wait is no sign of congestion.
+          onReady.accept(request);
+        };
+    this.outflowShares = new OutflowShares(loop, state, netDebitCap, onResumed);
+    this.reservations = new SequenceReservations(loop, onResumed);
     this.splits = new SplitCollector(loop);
     this.limit = new DelayLimit(loop.nanoTime());
     this.sheddingEndNanos = loop.nanoTime();
@@ -177,7 +176,7 @@ final class Admission {
       return;
     }
     if (needsShare
-        && (refusalShares.isShareUsed(terms.sender()) || !fairQueue.hasCapacity(terms))) {
+        && (refusalShares.isShareUsed(submission.transfer()) || !fairQueue.hasCapacity(terms))) {
       shedRequest(reply);
       return;
     }
@@ -207,6 +206,10 @@ final class Admission {
       context.metrics().shedCount++;
       rejections.reject(request);
     }
+  }
+
+  SequenceReservations getReservations() {
+    return reservations;
   }
 
   int getQueueLength() {
@@ -301,7 +304,7 @@ final class Admission {
   /** {@code entry} is the request's debit or refusal, or null if it was skipped. */
   void onApplied(Request request, @Nullable Entry entry) {
     if (entry instanceof Entry.Refusal) {
-      refusalShares.recordRefusal(request.terms());
+      refusalShares.recordRefusal(request.submission.transfer());
     }
     outflowShares.onApplied(request, entry instanceof Entry.Debit);
     channelLimit.onApplied(request);
@@ -352,7 +355,7 @@ final class Admission {
     } else if (terms.priorStateHash().equals(channel.stateHash())
         || proposedStates.contains(terms.priorStateHash())
         || batchTime > terms.expiresAt()) {
-      if (outflowShares.tryDefer(request, batchTime)) {
+      if (reservations.tryDefer(request) || outflowShares.tryDefer(request, batchTime)) {
         return false;
       } else if (channelLimit.tryPropose(request)) {
         return true;

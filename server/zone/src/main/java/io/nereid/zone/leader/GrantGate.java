@@ -5,7 +5,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.channel.SignedTransfer;
-import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.zone.state.ChannelGrants;
@@ -25,16 +25,25 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
           ErrorCode.NOT_ENABLED,
           "the operator has not run 'nereid operator enable-grants' on this network");
     }
-    if (transfer.hasPayeeSigner()) {
-      return ApiError.of(
-          ErrorCode.NOT_ENABLED, "this release signs no transfer under a mandate or a hold");
-    }
     try {
       transfer.requireConsistent();
       return null;
     } catch (VerificationException e) {
       return ApiError.of(ErrorCode.MALFORMED, String.valueOf(e.getMessage()));
     }
+  }
+
+  /**
+   * Fails a new draw that has an opening of the payee's choice. Its refusals would show the
+   * channel's totals, and no search would precede it.
+   */
+  boolean tryRejectUnprepared(SignedTransfer transfer, Reply<?> reply) {
+    if (!transfer.hasPayeeSigner() || state.isSequenceTaken(transfer.terms())) {
+      return false;
+    }
+    String message = "transfer " + transfer.id() + " has a mandate or a hold; send it to /v1/draws";
+    reply.fail(new ApiError(ErrorCode.MALFORMED, message, false, 0, null, null));
+    return true;
   }
 
   /**
@@ -47,13 +56,10 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
     }
     ChannelGrants.Status status = getStatus(request.submission.transfer(), grants);
     if (status == ChannelGrants.Status.NOT_LOGGED) {
-      request.fail(
-          ApiError.of(
-              ErrorCode.UNKNOWN_GRANT,
-              "the zone has not logged grant " + request.terms().grantId()));
+      request.fail(createUnknownError(request.terms().grantId()));
     } else if (status == ChannelGrants.Status.ENDED) {
       // The answer is final, and a rebuild could still undo an end that is not released.
-      releases.runWhenReleased(() -> request.fail(createEndedError(request.terms())));
+      releases.runWhenReleased(() -> request.fail(createEndedError(request.terms().grantId())));
     }
     return status != ChannelGrants.Status.LOGGED;
   }
@@ -77,7 +83,7 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
                     ErrorCode.SEQUENCE_TAKEN,
                     "another transfer has sequence " + transfer.terms().sequence()));
           } else {
-            reply.fail(createEndedError(transfer.terms()));
+            reply.fail(createEndedError(transfer.terms().grantId()));
           }
         });
   }
@@ -94,7 +100,11 @@ record GrantGate(ZoneState state, ReleaseQueue releases) {
         .getStatus(Objects.requireNonNull(transfer.terms().grantId()), grants.terms().number());
   }
 
-  private static ApiError createEndedError(Transfer terms) {
-    return ApiError.of(ErrorCode.GRANT_ENDED, "grant " + terms.grantId() + " has ended");
+  static ApiError createUnknownError(@Nullable Hash grantId) {
+    return ApiError.of(ErrorCode.UNKNOWN_GRANT, "the zone has not logged grant " + grantId);
+  }
+
+  static ApiError createEndedError(@Nullable Hash grantId) {
+    return ApiError.of(ErrorCode.GRANT_ENDED, "grant " + grantId + " has ended");
   }
 }

@@ -91,10 +91,14 @@ public final class GrantOrders {
       throw new MalformedException(String.valueOf(e.getMessage()));
     }
     Grant.Terms terms = grants.terms();
-    if (terms.kind() != Grant.Kind.DEVICE) {
+    Address recipient = terms.recipient();
+    if (recipient != null
+        && (recipient.zone() >= context.getZoneCount()
+            || !Ed25519.isWellFormedPublicKey(recipient.key().toBytes()))) {
       throw new ApiException(
-          ErrorCode.NOT_ENABLED,
-          "kind is " + terms.kind() + ", and this release logs only devices");
+          ErrorCode.ORDER_REJECTED,
+          "recipient is %s, expected a valid key in one of the zones 0 to %d"
+              .formatted(recipient, context.getZoneCount() - 1));
     }
     if (!Ed25519.isWellFormedPublicKey(terms.grantee().toBytes())) {
       throw new MalformedException("grantee " + terms.grantee() + " can never sign");

@@ -56,6 +56,7 @@ public final class Leader {
   private final ReadBarrier barrier;
   private final Sequencer sequencer;
   private final ZoneReads reads;
+  private final DrawService draws;
 
   private boolean uploading;
   private boolean isUploadDue;
@@ -141,6 +142,17 @@ public final class Leader {
             new PendingDebits(context, loop, links),
             revoked,
             replies);
+    draws =
+        new DrawService(
+            loop,
+            state,
+            generation,
+            key,
+            barrier,
+            reads,
+            replies,
+            admission.getReservations(),
+            this::enqueueSubmission);
     context.clients().onTermStarted(this);
 
     List<Block> unreleased = machine.getUnreleasedBlocks();
@@ -174,6 +186,12 @@ public final class Leader {
 
   /** {@code arrivalNanos} is when this process received {@code submission}. */
   public void submit(Submission submission, long arrivalNanos, Reply<Outcome> reply) {
+    if (!grantGate.tryRejectUnprepared(submission.transfer(), reply)) {
+      enqueueSubmission(submission, arrivalNanos, reply);
+    }
+  }
+
+  private void enqueueSubmission(Submission submission, long arrivalNanos, Reply<Outcome> reply) {
     admission.enqueue(
         submission,
         arrivalNanos,
@@ -193,6 +211,10 @@ public final class Leader {
 
   public GrantOrders getOrders() {
     return orders;
+  }
+
+  public DrawService getDraws() {
+    return draws;
   }
 
   public ZoneReads getReads() {

@@ -1,11 +1,11 @@
 package io.nereid.zone.leader;
 
-import io.nereid.protocol.channel.Transfer;
-import io.nereid.protocol.core.Address;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Hash;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 
 /**
@@ -25,9 +25,9 @@ final class RefusalShares {
       new PriorityQueue<>(Comparator.comparingLong(Refusal::expiresAt));
 
   /** A repeated refusal counts again, since it costs another block entry. */
-  void recordRefusal(Transfer terms) {
-    byExpiry.add(new Refusal(terms.sender().key().value(), terms.expiresAt()));
-    countBySender.merge(terms.sender().key().value(), 1, Integer::sum);
+  void recordRefusal(SignedTransfer transfer) {
+    byExpiry.add(new Refusal(getShareKey(transfer), transfer.terms().expiresAt()));
+    countBySender.merge(getShareKey(transfer), 1, Integer::sum);
   }
 
   void removeExpired(long zoneTime) {
@@ -37,8 +37,15 @@ final class RefusalShares {
     }
   }
 
-  boolean isShareUsed(Address sender) {
+  boolean isShareUsed(SignedTransfer transfer) {
     return byExpiry.size() >= MAX_UNSHARED_COUNT
-        && countBySender.getOrDefault(sender.key().value(), 0) >= MAX_COUNT_PER_CHANNEL;
+        && countBySender.getOrDefault(getShareKey(transfer), 0) >= MAX_COUNT_PER_CHANNEL;
+  }
+
+  /** A payee has a share of its own, so that it and its payer cannot use up each other's. */
+  private static Hash getShareKey(SignedTransfer transfer) {
+    return transfer.hasPayeeSigner()
+        ? Objects.requireNonNull(transfer.terms().grantId())
+        : transfer.terms().sender().key().value();
   }
 }

@@ -261,7 +261,7 @@ public final class ZoneReads {
         () -> createView(query.channel()), view -> queryStates(view, query, priority, reply));
   }
 
-  private void queryStates(
+  void queryStates(
       ChannelView view, PageQuery query, ReadPriority priority, Reply<StatePage> reply) {
     if (query.from() > view.sequence()) {
       reply.succeed(new StatePage(List.of(), view.sequence()));
@@ -314,7 +314,7 @@ public final class ZoneReads {
             }));
   }
 
-  private ChannelView createView(Address address) {
+  ChannelView createView(Address address) {
     Channel channel = state.getChannel(address);
     return new ChannelView(
         address,

@@ -213,8 +213,10 @@ final class BatchExecution {
         && !submission.transfer().hasPayeeSigner()) {
       return cancelTransfers(submission);
     }
+    // A payer could otherwise block its holds' captures, by cancelling every 30 s.
+    boolean isDraw = submission.transfer().hasPayeeSigner();
     RefusalReason reason =
-        state.refusals.isCancelled(terms)
+        !isDraw && state.refusals.isCancelled(terms)
             ? RefusalReason.EXPIRED
             : TransferRules.findRefusal(
                 state, channel, grants, submission, batch, time, minimumWithdrawal);
@@ -223,7 +225,10 @@ final class BatchExecution {
           TransferRules.findSplitRefusal(
               state, channel, grants, submission, successors, batch, time, minimumWithdrawal);
     }
-    reason = reason != null ? reason : leaderRefusal;
+    if (leaderRefusal != null
+        && (reason == null || (isDraw && reason == RefusalReason.INSUFFICIENT_FUNDS))) {
+      reason = leaderRefusal; // See TransferRules.findRefusal.
+    }
     if (reason == null) {
       return accept(submission);
     }

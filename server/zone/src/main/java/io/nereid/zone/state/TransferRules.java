@@ -36,7 +36,15 @@ final class TransferRules {
     if (!isSuccessor(channel, channel.stateTotals(), terms.amount(), next)) {
       return RefusalReason.INVALID_TOTALS;
     }
-    RefusalReason reason = findGrantRefusal(channel, grants, terms.grantId(), terms.amount(), time);
+    // Funds come last for a payee. It could otherwise search for the balance, with draws that a
+    // later rule refuses.
+    RefusalReason reason =
+        submission.transfer().hasPayeeSigner()
+            ? findRouteRefusal(state, terms, 0, 0, batch, minimumWithdrawal)
+            : null;
+    if (reason == null) {
+      reason = findGrantRefusal(channel, grants, terms.grantId(), terms.amount(), time);
+    }
     if (reason != null) {
       return reason;
     }

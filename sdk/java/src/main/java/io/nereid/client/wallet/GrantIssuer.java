@@ -7,28 +7,28 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.GrantList;
-import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.grant.ActiveGrant;
-import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
-import java.util.List;
+import io.nereid.protocol.grant.GrantEvidence;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Adds a device to the owner's channel, once for each device key. */
-record DeviceEnrollment(
-    WalletContext wallet, PublicKey device, DeviceOptions options, Deadline deadline) {
+/** Signs a grant of the wallet's channel and has it logged, once for each draft. */
+record GrantIssuer(WalletContext wallet, GrantDraft draft, Deadline deadline) {
   private static final long LOG_WINDOW_MILLIS = 300_000;
 
-  CompletableFuture<DeviceAuthorization> run() {
-    return claimPayingChannel()
-        .thenCompose(unused -> Futures.repeatUntilPresent(wallet.getLoop(), this::attemptGrant))
-        .thenApply(grant -> DeviceAuthorization.create(grant, wallet.owner().key()));
+  CompletableFuture<GrantEvidence> issueGrant() {
+    CompletableFuture<?> claim =
+        wallet.signer().isDevice() ? CompletableFuture.completedFuture(null) : claimPayingChannel();
+    return claim.thenCompose(
+        unused -> Futures.repeatUntilPresent(wallet.getLoop(), this::attemptGrant));
   }
 
   /**
-   * A device never searches the key's other zones, so its grant counts as the channel's first
+   * A grantee never searches the key's other zones, so its grant counts as the channel's first
    * payment (docs/payments.md).
    */
   private CompletableFuture<?> claimPayingChannel() {
@@ -68,54 +68,67 @@ record DeviceEnrollment(
   }
 
   /** Returns no grant if another one took the number, which may be that of an earlier call. */
-  private CompletableFuture<Optional<Grant>> attemptGrant() {
+  private CompletableFuture<Optional<GrantEvidence>> attemptGrant() {
     return wallet
         .refresher()
         .getZoneReader()
         .listGrants(deadline.getRemaining())
         .thenCompose(
             list -> {
-              Grant grant = chooseTerms(list).sign(wallet.owner().key());
+              Grant grant = chooseTerms(list).sign(wallet.signer().key());
               return Futures.emptyOn(
                   ErrorCode.GRANT_ENDED,
                   new GrantClient(wallet.network())
-                      .logGrant(new GrantChain(grant, null), deadline.getRemaining())
-                      .thenApply(unused -> grant));
+                      .logGrant(new GrantChain(grant, findDevice()), deadline.getRemaining()));
             });
   }
 
-  /** A second grant for one key would double its limits, so a repeat returns the first. */
+  private @Nullable Grant findDevice() {
+    GrantChain own = wallet.signer().grants();
+    return own == null ? null : own.grant();
+  }
+
+  /** A second grant would double the limits, so a repeat returns the first. */
   private Grant.Terms chooseTerms(GrantList list) {
-    Grant.Terms terms =
-        new Grant.Terms(
-            wallet.network().getNetworkId(),
-            wallet.owner().channel(),
-            list.nextNumber(),
-            Grant.Kind.DEVICE,
-            device,
-            null,
-            null,
-            list.zoneTime() + LOG_WINDOW_MILLIS,
-            Math.max(0, list.zoneTime() - ChannelView.MAX_TIME_LEAD_MILLIS),
-            list.zoneTime() + options.lifetime().toMillis(),
-            options.limits(),
-            options.label());
-    List<ActiveGrant> earlier = list.listDevices(device);
-    if (earlier.isEmpty()) {
-      return terms;
-    }
-    // The list is unsigned, so the owner signs its terms only if they grant no more than this call.
-    Grant.Terms listed = earlier.get(0).terms();
+    Grant.Terms terms = createTerms(list);
+    Grant.Terms listed =
+        list.grants().stream()
+            .map(ActiveGrant::terms)
+            .filter(draft::isRepeatOf)
+            .findFirst()
+            .orElse(terms);
+    // The list is unsigned, so its terms are signed only if they grant no more than this call.
     if (!listed.networkId().equals(terms.networkId())
         || !listed.channel().equals(terms.channel())
+        || !listed.grantee().equals(terms.grantee())
+        || !Objects.equals(listed.deviceId(), terms.deviceId())
         || !listed.limits().equals(terms.limits())
         || !listed.label().equals(terms.label())
         || listed.deadline() > terms.deadline() + ChannelView.MAX_TIME_LEAD_MILLIS
         || listed.expiresAt() > terms.expiresAt() + ChannelView.MAX_TIME_LEAD_MILLIS) {
-      throw new ApiException(
-          ErrorCode.ORDER_REJECTED,
-          "key " + device + " is a device with other terms; revoke it, and add a new key");
+      throw new ApiException(ErrorCode.ORDER_REJECTED, draft.describeConflict());
     }
     return listed;
+  }
+
+  private Grant.Terms createTerms(GrantList list) {
+    long startsAt = Math.max(0, list.zoneTime() - ChannelView.MAX_TIME_LEAD_MILLIS);
+    long expiresAt = list.zoneTime() + draft.lifetime().toMillis();
+    Grant device = findDevice();
+    return new Grant.Terms(
+        wallet.network().getNetworkId(),
+        wallet.owner().channel(),
+        list.nextNumber(),
+        draft.kind(),
+        draft.grantee(),
+        draft.recipient(),
+        device == null ? null : device.terms().computeId(),
+        list.zoneTime() + LOG_WINDOW_MILLIS,
+        startsAt,
+        draft.kind() == Grant.Kind.HOLD
+            ? Math.min(expiresAt, startsAt + Grant.MAX_HOLD_MILLIS)
+            : expiresAt,
+        draft.limits(),
+        draft.label());
   }
 }

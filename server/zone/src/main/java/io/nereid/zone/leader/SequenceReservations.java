@@ -1,0 +1,111 @@
+package io.nereid.zone.leader;
+
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.Cancellable;
+import io.nereid.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a payer from starving a capture. A draw takes two requests, and so loses every race with a
+ * channel that pays continuously. After a hold's conflict, the channel's other transfers wait until
+ * that hold has had its turn. Owned by the event loop.
+ */
+final class SequenceReservations {
+  static final Duration MAX_TURN_DURATION = Duration.ofSeconds(1);
+  static final Duration MIN_HOLD_INTERVAL = Duration.ofSeconds(10);
+
+  /** The owner cannot end a hold, so this keeps any number of them from stopping its payments. */
+  static final Duration MIN_TURN_GAP = Duration.ofSeconds(1);
+
+  /** A pipeline has one transfer on the head, but clients resubmit it. */
+  static final int MAX_DEFERRED_PER_CHANNEL = 16;
+
+  /** It exists from a channel's first conflict until the gap after its last turn has passed. */
+  private static final class Turns {
+    final Set<Hash> waitingHolds = new LinkedHashSet<>();
+    final List<Request> deferred = new ArrayList<>();
+    @Nullable Hash currentHold;
+    Cancellable timer = () -> {};
+  }
+
+  private final EventLoop loop;
+  private final Consumer<Request> onReady;
+
+  /** Both are bounded by the zone's holds. */
+  private final Map<Address, Turns> turnsByChannel = new HashMap<>();
+
+  private final Set<Hash> recentHolds = new HashSet<>();
+
+  SequenceReservations(EventLoop loop, Consumer<Request> onReady) {
+    this.loop = loop;
+    this.onReady = onReady;
+  }
+
+  /** Reports that another transfer has taken the sequence of a capture under a logged hold. */
+  void onConflict(Address channel, Hash holdId) {
+    if (recentHolds.contains(holdId)) {
+      return;
+    }
+    boolean isIdle = !turnsByChannel.containsKey(channel);
+    Turns turns = turnsByChannel.computeIfAbsent(channel, _ -> new Turns());
+    turns.waitingHolds.add(holdId);
+    if (isIdle) {
+      startTurn(channel, turns);
+    }
+  }
+
+  /** Reports that a capture has its outcome, so that its hold needs no turn. */
+  void onDecided(Address channel, Hash holdId) {
+    Turns turns = turnsByChannel.get(channel);
+    if (turns != null && !turns.waitingHolds.remove(holdId) && holdId.equals(turns.currentHold)) {
+      endTurn(channel, turns);
+    }
+  }
+
+  /** Returns true if {@code request} must wait and then goes to {@code onReady}, or has failed. */
+  boolean tryDefer(Request request) {
+    Turns turns = turnsByChannel.isEmpty() ? null : turnsByChannel.get(request.terms().sender());
+    if (turns == null
+        || turns.currentHold == null
+        || turns.currentHold.equals(request.terms().grantId())) {
+      return false;
+    }
+    if (turns.deferred.size() < MAX_DEFERRED_PER_CHANNEL) {
+      turns.deferred.add(request);
+    } else {
+      request.fail(Admission.OVERLOADED);
+    }
+    return true;
+  }
+
+  private void startTurn(Address channel, Turns turns) {
+    if (turns.waitingHolds.isEmpty()) {
+      turnsByChannel.remove(channel);
+      return;
+    }
+    Hash holdId = turns.waitingHolds.iterator().next();
+    turns.waitingHolds.remove(holdId);
+    turns.currentHold = holdId;
+    turns.timer = loop.schedule(MAX_TURN_DURATION, () -> endTurn(channel, turns));
+    recentHolds.add(holdId);
+    loop.schedule(MIN_HOLD_INTERVAL, () -> recentHolds.remove(holdId));
+  }
+
+  private void endTurn(Address channel, Turns turns) {
+    turns.timer.cancel();
+    turns.currentHold = null;
+    turns.deferred.forEach(onReady);
+    turns.deferred.clear();
+    loop.schedule(MIN_TURN_GAP, () -> startTurn(channel, turns));
+  }
+}
