@@ -107,6 +107,12 @@ final class Backend {
     }
   }
 
+  /** The calls that went to the earlier nodes are repeated, like those to a lost leader. */
+  void replaceNodes(List<NodeId> replacements) {
+    nodes = replacements;
+    leader = null;
+  }
+
   boolean hasLeader() {
     return leader != null;
   }

@@ -7,12 +7,14 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Every node, as a gateway reaches it. The getters are thread-safe, and what they return is owned
@@ -25,12 +27,15 @@ final class Backends {
   record Zone(
       Backend replicas,
       ZoneLeader leader,
-      GroupSession session,
+      ZoneSession session,
       Backend watchtowers,
       List<Backend> eachWatchtower) {}
 
   private final List<Backend> all = new ArrayList<>();
-  private final List<GroupSession> sessions = new ArrayList<>();
+
+  /** By the first zone of each group. */
+  private final Map<Integer, GroupSession> sessions = new LinkedHashMap<>();
+
   private final List<Zone> zones;
   private final EventLoop loop;
   private final Calls calls;
@@ -39,6 +44,7 @@ final class Backends {
   private final Backend ledgerHead;
   private final Backend ledgerFollowers;
   private final Backend watchtowers;
+  private Topology newestTopology;
 
   Backends(Environment env, Topology topology) {
     this.loop = env.loop();
@@ -49,16 +55,20 @@ final class Backends {
     ledgerHead = add("the ledger", env.network().listLedgerNodes(), 0, Backend.Timing.BRIEF);
     ledgerFollowers = add("the watchtowers", pool, 0, Backend.Timing.ANY_NODE);
     watchtowers = add("the watchtowers", pool, 0, Backend.Timing.LONG);
-    Map<Integer, Zone> zonesByIndex = new TreeMap<>();
-    topology.listGroups().forEach(group -> addGroup(topology, group, zonesByIndex));
-    zones = List.copyOf(zonesByIndex.values());
+    newestTopology = topology;
+    zones =
+        IntStream.range(0, topology.getZoneCount())
+            .mapToObj(it -> createZone(topology, it))
+            .toList();
+    followTopology(env.network().getTopology(topology));
     loop.scheduleRepeating(
         TICK_PERIOD,
         () -> {
           List<NodeId> ledgerNodes = env.network().listLedgerNodes();
           ledger.addNodes(ledgerNodes);
           ledgerHead.addNodes(ledgerNodes);
-          sessions.forEach(GroupSession::onTick);
+          followTopology(env.network().getTopology(topology));
+          sessions.values().forEach(GroupSession::onTick);
           all.forEach(Backend::onTick);
         });
   }
@@ -76,7 +86,7 @@ final class Backends {
   }
 
   int countSubscribers() {
-    return sessions.stream().mapToInt(GroupSession::countSubscribers).sum();
+    return sessions.values().stream().mapToInt(GroupSession::countSubscribers).sum();
   }
 
   PageReader getPages() {
@@ -100,33 +110,61 @@ final class Backends {
     return watchtowers;
   }
 
-  private void addGroup(Topology topology, List<Integer> group, Map<Integer, Zone> zonesByIndex) {
-    List<NodeId> nodes = NodeId.listReplicas(group.getFirst());
-    Map<Integer, ZoneLeader> leaders = new TreeMap<>();
-    GroupSession session = new GroupSession(loop, calls.getOutbox(), nodes, leaders);
-    sessions.add(session);
-    for (int zone : group) {
-      Backend replicas = add("zone " + zone, nodes, zone, Backend.Timing.ZONE);
-      ZoneLeader leader = new ZoneLeader(replicas);
-      leaders.put(zone, leader);
-      List<NodeId> own = topology.getWatchtowers(zone);
-      zonesByIndex.put(
-          zone,
-          new Zone(
-              replicas,
-              leader,
-              session,
-              add("the watchtowers of zone " + zone, own, 0, Backend.Timing.WATCHTOWERS),
-              own.stream()
-                  .map(node -> add(node.toString(), List.of(node), 0, Backend.Timing.WATCHTOWERS))
-                  .toList()));
+  private Zone createZone(Topology topology, int zone) {
+    List<GroupSession> candidates = listSessions(zone);
+    GroupSession group = candidates.getFirst();
+    Backend replicas = add("zone " + zone, group.listReplicas(), zone, Backend.Timing.ZONE);
+    ZoneLeader leader = new ZoneLeader(replicas);
+    List<NodeId> own = topology.getWatchtowers(zone);
+    return new Zone(
+        replicas,
+        leader,
+        new ZoneSession(zone, replicas, leader, group),
+        add("the watchtowers of zone " + zone, own, 0, Backend.Timing.WATCHTOWERS),
+        own.stream()
+            .map(node -> add(node.toString(), List.of(node), 0, Backend.Timing.WATCHTOWERS))
+            .toList());
+  }
+
+  /** Returns the sessions with the groups that may serve {@code zone}, and starts missing ones. */
+  private List<GroupSession> listSessions(int zone) {
+    return newestTopology.listServingGroups(zone).stream()
+        .map(
+            group ->
+                sessions.computeIfAbsent(
+                    group,
+                    _ -> new GroupSession(loop, calls.getOutbox(), NodeId.listReplicas(group))))
+        .toList();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The instance changes only with the topology.
+  private void followTopology(Topology topology) {
+    if (topology != newestTopology) {
+      newestTopology = topology;
+      for (int zone = 0; zone < zones.size(); zone++) {
+        List<GroupSession> candidates = listSessions(zone);
+        if (!candidates.contains(zones.get(zone).session.getGroup())) {
+          zones.get(zone).session.moveTo(candidates.getFirst());
+        }
+      }
     }
   }
 
   private void onNotice(NodeId sender, GatewayTopics.Notice notice) {
-    if (sender.role() == NodeId.Role.ZONE && sender.zone() < zones.size()) {
-      getZone(sender.zone()).session.onNotice(sender, notice);
+    GroupSession group = sender.role() == NodeId.Role.ZONE ? sessions.get(sender.zone()) : null;
+    if (group == null) {
+      return;
     }
+    // A moving zone is where a leader last announced it.
+    ZoneMove move = newestTopology.move();
+    if (move != null
+        && move.zone() < zones.size()
+        && notice.zones().stream().anyMatch(status -> status.zone() == move.zone())
+        && !getZone(move.zone()).session.getGroup().equals(group)
+        && listSessions(move.zone()).contains(group)) {
+      getZone(move.zone()).session.moveTo(group);
+    }
+    group.onNotice(sender, notice);
   }
 
   private Backend add(String name, List<NodeId> nodes, int zone, Backend.Timing timing) {

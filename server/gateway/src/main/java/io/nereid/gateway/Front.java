@@ -106,7 +106,7 @@ final class Front {
 
   /** Passes a chain's events to {@code listener}, until the result is cancelled. */
   Cancellable subscribe(
-      GroupSession session,
+      ZoneSession session,
       ReadAuthorization token,
       ChainName chain,
       Consumer<GatewayTopics.Event> listener) {

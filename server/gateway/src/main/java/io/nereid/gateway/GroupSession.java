@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class GroupSession {
   private final EventLoop loop;
   private final Outbox<GatewayTopics.Request> outbox;
   private final List<NodeId> replicas;
-  private final Map<Integer, ZoneLeader> zones;
+  private final Map<Integer, ZoneLeader> zones = new TreeMap<>();
   private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
   private final Set<Subscriber> unsent = new LinkedHashSet<>();
   private List<Long> removedIds = new ArrayList<>();
@@ -76,21 +77,37 @@ final class GroupSession {
 
   private long expectedSince;
 
-  GroupSession(
-      EventLoop loop,
-      Outbox<GatewayTopics.Request> outbox,
-      List<NodeId> replicas,
-      Map<Integer, ZoneLeader> zones) {
+  GroupSession(EventLoop loop, Outbox<GatewayTopics.Request> outbox, List<NodeId> replicas) {
     this.loop = loop;
     this.outbox = outbox;
     this.replicas = replicas;
-    this.zones = zones;
+
     this.nextHeartbeatTime = loop.nanoTime();
     loop.schedule(MAX_START_TIME, () -> zones.values().forEach(ZoneLeader::endStart));
   }
 
   int countSubscribers() {
     return subscribers.size();
+  }
+
+  List<NodeId> listReplicas() {
+    return replicas;
+  }
+
+  void addZone(int zone, ZoneLeader zoneLeader, List<Subscriber> zoneSubscribers) {
+    zones.put(zone, zoneLeader);
+    zoneSubscribers.forEach(this::subscribe);
+  }
+
+  /** Returns the subscribers of {@code zone}, which this session has dropped. */
+  List<Subscriber> removeZone(int zone) {
+    zones.remove(zone);
+    List<Subscriber> removed =
+        subscribers.values().stream()
+            .filter(subscriber -> subscriber.token.request().channel().zone() == zone)
+            .toList();
+    removed.forEach(this::unsubscribe);
+    return removed;
   }
 
   void subscribe(Subscriber subscriber) {
@@ -162,16 +179,18 @@ final class GroupSession {
   /** Only a notice that {@code isInSequence} shows that no event is missing. */
   private void applyStatuses(
       NodeId sender, List<GatewayTopics.ZoneStatus> statuses, boolean isInSequence) {
+    int followedCount = 0;
     for (GatewayTopics.ZoneStatus status : statuses) {
       ZoneLeader zone = zones.get(status.zone());
       if (zone != null) {
+        followedCount++;
         zone.follow(sender);
         if (isInSequence) {
           zone.setConfirmed(status.isConfirmed());
         }
       }
     }
-    if (statuses.size() != zones.size()) {
+    if (followedCount != zones.size()) {
       zones.forEach(
           (index, zone) -> {
             if (statuses.stream().noneMatch(status -> status.zone() == index)) {

@@ -2,6 +2,7 @@ package io.nereid.simulator;
 
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.net.GroupRoutes;
 import io.nereid.runtime.net.MultiplexedNetwork;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ public final class SimulatedNetwork {
     private long lastArrivalNanos;
   }
 
+  private record KnownTopology(Topology topology, GroupRoutes routes) {}
+
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<NodeId, Host> hostsByNodeId = new HashMap<>();
@@ -37,6 +40,10 @@ public final class SimulatedNetwork {
   private final BitSet isolatedHosts = new BitSet();
   private final List<Consumer<SentMessage>> messageObservers = new ArrayList<>();
   private final List<Consumer<SentResponse>> responseObservers = new ArrayList<>();
+
+  /** What each host knows of the groups. The others use the registered addresses. */
+  private final Map<Host, KnownTopology> topologies = new HashMap<>();
+
   private @Nullable Predicate<SentMessage> dropFilter;
   private NetworkConditions defaultConditions = NetworkConditions.RELIABLE;
 
@@ -98,6 +105,11 @@ public final class SimulatedNetwork {
     responseObservers.add(observer);
   }
 
+  /** Makes {@code host} route and authenticate messages by the groups of {@code topology}. */
+  public void setTopology(Host host, Topology topology) {
+    topologies.put(host, new KnownTopology(topology, new GroupRoutes(host.getNodeId(), topology)));
+  }
+
   void register(Topology.Node node, Host host) {
     hostsByNodeId.put(node.name(), host);
     hostsByUrl.put(node.url(), host);
@@ -110,6 +122,12 @@ public final class SimulatedNetwork {
         if (process.isAlive()) {
           sendMessage(process.getHost(), route, payload);
         }
+      }
+
+      @Override
+      public Topology getTopology(Topology initial) {
+        KnownTopology known = topologies.get(process.getHost());
+        return known == null ? initial : known.topology;
       }
 
       @Override
@@ -132,7 +150,18 @@ public final class SimulatedNetwork {
         return;
       }
     }
-    Host destination = hostsByNodeId.get(destinationId);
+    KnownTopology known = topologies.get(source);
+    sendToPeer(
+        source, known == null ? destinationId : known.routes.selectPeer(route), route, payload);
+    NodeId second = known == null ? null : known.routes.findSecondPeer(route);
+    if (second != null) {
+      sendToPeer(source, second, route, payload);
+    }
+  }
+
+  private void sendToPeer(
+      Host source, NodeId peer, MultiplexedNetwork.Route route, byte[] payload) {
+    Host destination = hostsByNodeId.get(peer);
     if (destination == null || isBlocked(source, destination) || drawLoss(source, destination)) {
       return;
     }
@@ -159,7 +188,10 @@ public final class SimulatedNetwork {
     if (process == null || isBlocked(source, destination)) {
       return;
     }
-    process.deliver(() -> process.getEndpoint().deliver(route, payload.clone()));
+    KnownTopology known = topologies.get(destination);
+    if (known == null || known.routes.acceptsSource(source.getNodeId(), route.source())) {
+      process.deliver(() -> process.getEndpoint().deliver(route, payload.clone()));
+    }
   }
 
   /** Tells {@code destination} that its connection to {@code source} has closed. */

@@ -45,10 +45,11 @@ public final class Topologies {
       nodes.add(new Topology.Node(node.name(), node.host(), PEER_PORT, node.url(), node.url()));
     }
     return new Topology(
-        nodes,
-        topology.zoneWatchtowers(),
-        topology.withNodes(nodes).listNodeEndpoints(),
-        topology.groups());
+            nodes,
+            topology.zoneWatchtowers(),
+            topology.withNodes(nodes).listNodeEndpoints(),
+            topology.groups())
+        .withMovesOf(topology);
   }
 
   public static Topology addLedgerCopies(Topology topology) {
@@ -61,16 +62,18 @@ public final class Topologies {
   public static Topology addZone(Topology topology) {
     int zone = topology.getZoneCount();
     return new Topology(
-        Stream.concat(
-                topology.nodes().stream(),
-                NodeId.listReplicas(zone).stream().map(Topologies::createNode))
-            .toList(),
-        Stream.concat(topology.zoneWatchtowers().stream(), Stream.of(topology.getWatchtowers(0)))
-            .toList(),
-        topology.gateways(),
-        topology.groups() == null
-            ? null
-            : Stream.concat(topology.listGroups().stream(), Stream.of(List.of(zone))).toList());
+            Stream.concat(
+                    topology.nodes().stream(),
+                    NodeId.listReplicas(zone).stream().map(Topologies::createNode))
+                .toList(),
+            Stream.concat(
+                    topology.zoneWatchtowers().stream(), Stream.of(topology.getWatchtowers(0)))
+                .toList(),
+            topology.gateways(),
+            topology.groups() == null
+                ? null
+                : Stream.concat(topology.listGroups().stream(), Stream.of(List.of(zone))).toList())
+        .withMovesOf(topology);
   }
 
   /** Puts every {@code groupSize} consecutive zones in one group. */

@@ -204,11 +204,12 @@ public final class Placement {
     List<NodeId> order = topology.listNames();
     nodes.sort(Comparator.comparingInt(node -> order.indexOf(node.name())));
     return assembleTopology(
-        nodes,
-        topology.zoneWatchtowers(),
-        topology.groups(),
-        topology.findPublicEndpoint(),
-        isolation);
+            nodes,
+            topology.zoneWatchtowers(),
+            topology.groups(),
+            topology.findPublicEndpoint(),
+            isolation)
+        .withMovesOf(topology);
   }
 
   /** Returns {@code topology}, whose ledger is one process, with a copy on each of two machines. */
@@ -222,11 +223,12 @@ public final class Placement {
           createNode(name, machines.get(index - 1), null, nodes, usesHttps(topology)));
     }
     return assembleTopology(
-        nodes,
-        topology.zoneWatchtowers(),
-        topology.groups(),
-        topology.findPublicEndpoint(),
-        Isolation.SHARED_HOST);
+            nodes,
+            topology.zoneWatchtowers(),
+            topology.groups(),
+            topology.findPublicEndpoint(),
+            Isolation.SHARED_HOST)
+        .withMovesOf(topology);
   }
 
   /** Returns {@code topology} with one more gateway, which is its last node. */
@@ -245,11 +247,12 @@ public final class Placement {
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
     nodes.add(createNode(name, machine, null, nodes, usesHttps(topology)));
     return assembleTopology(
-        nodes,
-        topology.zoneWatchtowers(),
-        topology.groups(),
-        topology.findPublicEndpoint(),
-        Isolation.SHARED_HOST);
+            nodes,
+            topology.zoneWatchtowers(),
+            topology.groups(),
+            topology.findPublicEndpoint(),
+            Isolation.SHARED_HOST)
+        .withMovesOf(topology);
   }
 
   /** Returns {@code topology} with one more watchtower, which is its last node and has no zone. */
@@ -267,11 +270,12 @@ public final class Placement {
       nodes.add(createNode(replica, host.machine, host.server, nodes, usesHttps(topology)));
     }
     return assembleTopology(
-        nodes,
-        append(topology.zoneWatchtowers(), watchtowers),
-        topology.groups() == null ? null : append(topology.listGroups(), List.of(zone)),
-        topology.findPublicEndpoint(),
-        isolation);
+            nodes,
+            append(topology.zoneWatchtowers(), watchtowers),
+            topology.groups() == null ? null : append(topology.listGroups(), List.of(zone)),
+            topology.findPublicEndpoint(),
+            isolation)
+        .withMovesOf(topology);
   }
 
   private static <T> List<T> append(List<T> elements, T last) {

@@ -58,7 +58,8 @@ public record WatchtowerMove(NodeId source, NodeId target, List<Integer> zones) 
                         .map(node -> node.equals(source) && zones.contains(zone) ? target : node)
                         .toList())
             .toList();
-    return new Topology(topology.nodes(), assignment, topology.gateways(), topology.groups());
+    return new Topology(topology.nodes(), assignment, topology.gateways(), topology.groups())
+        .withMovesOf(topology);
   }
 
   /** Returns the two watchtowers that keep the zones. */

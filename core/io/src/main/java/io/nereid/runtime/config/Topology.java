@@ -33,12 +33,16 @@ import org.jspecify.annotations.Nullable;
  *     call the other nodes directly.
  * @param groups the zones of each group, which share one replicated log. Replica I of them all runs
  *     as replica I of the group's first zone. By default each zone is a group of its own.
+ * @param initialGroups the groups before the first move of a zone, after which their logs are named
+ * @param move the move that is in progress
  */
 public record Topology(
     List<Node> nodes,
     List<List<NodeId>> zoneWatchtowers,
     @Nullable List<Endpoint> gateways,
-    @Nullable List<List<Integer>> groups) {
+    @Nullable List<List<Integer>> groups,
+    @Nullable List<List<Integer>> initialGroups,
+    @Nullable ZoneMove move) {
   public static final int WATCHTOWERS_PER_ZONE = 3;
 
   /** A block is released once this many of its zone's watchtowers have synced it. */
@@ -90,7 +94,9 @@ public record Topology(
       @Nullable List<Node> ledgerCopies,
       List<List<NodeId>> zoneWatchtowers,
       @Nullable List<Endpoint> gateways,
-      @Nullable List<List<Integer>> groups) {}
+      @Nullable List<List<Integer>> groups,
+      @Nullable List<List<Integer>> initialGroups,
+      @Nullable ZoneMove move) {}
 
   public Topology {
     if (groups != null
@@ -104,6 +110,25 @@ public record Topology(
           "groups is %s, expected no empty group, and each of the zones 0 to %d once"
               .formatted(groups, zoneWatchtowers.size() - 1));
     }
+    if (move != null
+        && (groups == null
+            || initialGroups == null
+            || move.zone() < 0
+            || move.zone() >= zoneWatchtowers.size()
+            || groups.stream()
+                .noneMatch(it -> it.get(0) == move.sourceGroup() && !it.contains(move.zone())))) {
+      throw new IllegalArgumentException(
+          "move is %s, expected a zone, and the first zone of another of the groups %s"
+              .formatted(move, groups));
+    }
+  }
+
+  public Topology(
+      List<Node> nodes,
+      List<List<NodeId>> zoneWatchtowers,
+      @Nullable List<Endpoint> gateways,
+      @Nullable List<List<Integer>> groups) {
+    this(nodes, zoneWatchtowers, gateways, groups, null, null);
   }
 
   public Topology(List<Node> nodes, List<List<NodeId>> zoneWatchtowers) {
@@ -129,7 +154,12 @@ public record Topology(
           document.ledgerCopies);
     }
     return new Topology(
-        List.copyOf(nodes), document.zoneWatchtowers, document.gateways, document.groups);
+        List.copyOf(nodes),
+        document.zoneWatchtowers,
+        document.gateways,
+        document.groups,
+        document.initialGroups,
+        document.move);
   }
 
   @JsonValue
@@ -143,7 +173,9 @@ public record Topology(
         copies.isEmpty() ? null : copies,
         zoneWatchtowers,
         gateways,
-        groups);
+        groups,
+        initialGroups,
+        move);
   }
 
   public static Topology fromSigned(SignedTopology signed) {
@@ -157,7 +189,8 @@ public record Topology(
 
   /** Sets the groups, and derives the nodes of each one's zones from those of its first zone. */
   public Topology withGroups(List<List<Integer>> replacements) {
-    Topology grouped = new Topology(nodes, zoneWatchtowers, gateways, replacements);
+    Topology grouped =
+        new Topology(nodes, zoneWatchtowers, gateways, replacements, initialGroups, move);
     List<Node> derived = new ArrayList<>();
     for (Node node : grouped.listPeers()) {
       derived.add(node);
@@ -209,6 +242,90 @@ public record Topology(
         : groups.stream().filter(it -> it.contains(zone)).findFirst().orElse(List.of(zone));
   }
 
+  /**
+   * Returns the zones that the log of the group {@code firstZone} started with. A group that a move
+   * created has none.
+   */
+  public List<Integer> listInitialZones(int firstZone) {
+    if (initialGroups == null) {
+      return getGroup(firstZone);
+    }
+    return initialGroups.stream()
+        .filter(group -> group.contains(firstZone))
+        .map(group -> group.get(0) == firstZone ? group : List.<Integer>of())
+        .findFirst()
+        .orElse(List.of(firstZone));
+  }
+
+  /** Returns the move of {@code zone} that is in progress, or null. */
+  public @Nullable ZoneMove findMove(int zone) {
+    return move != null && move.zone() == zone ? move : null;
+  }
+
+  /** Returns the first zone of each group that may serve {@code zone}: two while it moves. */
+  public List<Integer> listServingGroups(int zone) {
+    ZoneMove pending = findMove(zone);
+    int group = getGroup(zone).get(0);
+    return pending == null ? List.of(group) : List.of(pending.sourceGroup(), group);
+  }
+
+  /** Returns the zones that the group {@code firstZone} may serve, with one that is leaving it. */
+  public List<Integer> listServedZones(int firstZone) {
+    List<Integer> zones = new ArrayList<>(getGroup(firstZone));
+    if (move != null && move.sourceGroup() == firstZone) {
+      zones.add(move.zone());
+    }
+    return zones;
+  }
+
+  /** Returns the base URLs of the replicas that may serve {@code zone}. */
+  public List<String> listZoneUrls(int zone) {
+    return listServingGroups(zone).stream()
+        .flatMap(group -> NodeId.listReplicas(group).stream())
+        .map(replica -> getZoneUrl(replica, zone))
+        .toList();
+  }
+
+  /** Returns the base URL at which {@code groupReplica} answers for {@code zone}. */
+  public String getZoneUrl(NodeId groupReplica, int zone) {
+    return getNode(groupReplica).url + (groupReplica.zone() == zone ? "" : getPathPrefix(zone));
+  }
+
+  /**
+   * Returns this topology with the zone of {@code announced} in the group {@code targetGroup}. If
+   * that is the zone itself, {@code addedReplicas} are the nodes of its new group.
+   */
+  public Topology withAnnouncedMove(ZoneMove announced, int targetGroup, List<Node> addedReplicas) {
+    Integer zone = announced.zone();
+    List<List<Integer>> next = new ArrayList<>();
+    for (List<Integer> group : listGroups()) {
+      List<Integer> zones = new ArrayList<>(group);
+      zones.removeIf(zone::equals);
+      if (group.get(0) == targetGroup) {
+        zones.add(zone);
+      }
+      next.add(List.copyOf(zones));
+    }
+    if (zone == targetGroup) {
+      next.add(List.of(zone));
+    }
+    List<Node> peers = new ArrayList<>(listPeers());
+    peers.addAll(addedReplicas);
+    List<List<Integer>> initial = Objects.requireNonNullElse(initialGroups, listGroups());
+    return new Topology(peers, zoneWatchtowers, gateways, next, initial, announced)
+        .withGroups(List.copyOf(next));
+  }
+
+  public Topology withMove(@Nullable ZoneMove replacement) {
+    return new Topology(nodes, zoneWatchtowers, gateways, groups, initialGroups, replacement);
+  }
+
+  /** Returns this topology with the moves of {@code previous}, from which it was derived. */
+  public Topology withMovesOf(Topology previous) {
+    return new Topology(
+        nodes, zoneWatchtowers, gateways, groups, previous.initialGroups, previous.move);
+  }
+
   /** Returns the node whose certificate, connections and data directory {@code node} uses. */
   public NodeId getGroupReplica(NodeId node) {
     return node.role() == NodeId.Role.ZONE
@@ -257,7 +374,7 @@ public record Topology(
   }
 
   public Topology withNodes(List<Node> replacements) {
-    return new Topology(replacements, zoneWatchtowers, gateways, groups);
+    return new Topology(replacements, zoneWatchtowers, gateways, groups, initialGroups, move);
   }
 
   /**
@@ -276,7 +393,8 @@ public record Topology(
         .filter(node -> !getGroupReplica(node.name).equals(local))
         .filter(node -> node.name.role() != local.role() || !isAddedCopy(node.name))
         .forEach(node -> merged.put(node.name, node));
-    return new Topology(List.copyOf(merged.values()), zoneWatchtowers, newer.gateways, groups);
+    return new Topology(
+        List.copyOf(merged.values()), zoneWatchtowers, newer.gateways, groups, initialGroups, move);
   }
 
   private boolean isAddedCopy(NodeId node) {
@@ -285,7 +403,7 @@ public record Topology(
 
   /** Returns the topology of a client that calls the nodes directly. */
   public Topology withoutGateways() {
-    return new Topology(nodes, zoneWatchtowers, null, groups);
+    return new Topology(nodes, zoneWatchtowers, null, groups, initialGroups, move);
   }
 
   public List<Endpoint> listGateways() {

@@ -88,8 +88,8 @@ public abstract class MultiplexedNetwork implements Network {
       }
 
       @Override
-      public String getUrl(NodeId peer, Topology initial) {
-        return MultiplexedNetwork.this.getUrl(peer, initial);
+      public Topology getTopology(Topology initial) {
+        return MultiplexedNetwork.this.getTopology(initial);
       }
 
       @Override

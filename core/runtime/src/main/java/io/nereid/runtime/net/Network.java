@@ -42,9 +42,18 @@ public interface Network {
     return VersionRange.SUPPORTED.max();
   }
 
+  /**
+   * Returns the newest topology, or else {@code initial}. Its addresses and groups apply at once,
+   * but its zones and their watchtowers only from the next start. The instance changes only with
+   * the topology.
+   */
+  default Topology getTopology(Topology initial) {
+    return initial;
+  }
+
   /** Returns the URL of {@code node} in the newest topology, or else in {@code initial}. */
   default String getUrl(NodeId node, Topology initial) {
-    return initial.getNode(node).url();
+    return getTopology(initial).getNode(node).url();
   }
 
   /** Returns the ledger's one or three nodes in the newest topology. */

@@ -5,6 +5,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
+import io.nereid.runtime.net.GroupRoutes;
 import io.nereid.runtime.net.MultiplexedNetwork;
 import io.nereid.runtime.net.MultiplexedNetwork.Route;
 import io.nereid.runtime.net.Network;
@@ -53,7 +54,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private final Map<NodeId, Peer> peers = new HashMap<>();
   private final LinkedHashSet<PeerConnection> inboundHandshakes = new LinkedHashSet<>();
   private Map<NodeId, Topology.Node> addresses;
-  private Map<NodeId, NodeId> groupReplicas;
+  private GroupRoutes routes;
   private @Nullable Topology newestTopology;
   private Set<BigInteger> revokedSerials = Set.of();
 
@@ -101,7 +102,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     this.serverContext = TlsContexts.createPeerServer(credentials);
     this.clientContext = TlsContexts.createPeerClient(credentials);
     this.addresses = indexByName(topology);
-    this.groupReplicas = indexGroupReplicas(topology);
+    this.routes = new GroupRoutes(getLocalNode(), topology);
     this.resolver = resolver;
     refreshAddresses();
     loop.execute(() -> loop.scheduleRepeating(TICK_PERIOD, this::onTick));
@@ -116,7 +117,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
     this.serverContext = main.serverContext;
     this.clientContext = main.clientContext;
     this.addresses = main.addresses;
-    this.groupReplicas = main.groupReplicas;
+    this.routes = main.routes;
     this.revokedSerials = main.revokedSerials;
     this.resolver = main.resolver;
     this.isLane = true;
@@ -175,7 +176,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   /** Applies new addresses and revocations, and closes the connections of revoked certificates. */
   public void reconfigure(Topology topology, Set<BigInteger> revokedSerials) {
     this.addresses = indexByName(topology);
-    this.groupReplicas = indexGroupReplicas(topology);
+    this.routes = new GroupRoutes(getLocalNode(), topology);
     this.revokedSerials = revokedSerials;
     this.newestTopology = topology;
     refreshAddresses();
@@ -250,7 +251,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
 
   @Override
   protected void transmit(Route route, byte[] payload) {
-    NodeId peer = getGroupReplica(route.destination());
+    NodeId peer = routes.selectPeer(route);
     if (lane != null && laneTopicIds.contains(route.topicId())) {
       lane.transmit(route, payload);
     } else if (gatewayLane != null && peer.role() == NodeId.Role.GATEWAY) {
@@ -260,6 +261,10 @@ public final class NettyNetwork extends MultiplexedNetwork {
       loop.execute(() -> deliver(route, payload));
     } else {
       getPeer(peer).send(FrameHeader.of(route), payload);
+      NodeId second = routes.findSecondPeer(route);
+      if (second != null) {
+        getPeer(second).send(FrameHeader.of(route), payload);
+      }
     }
   }
 
@@ -269,8 +274,8 @@ public final class NettyNetwork extends MultiplexedNetwork {
   }
 
   @Override
-  public String getUrl(NodeId node, Topology initial) {
-    return Objects.requireNonNullElse(newestTopology, initial).getNode(node).url();
+  public Topology getTopology(Topology initial) {
+    return Objects.requireNonNullElse(newestTopology, initial);
   }
 
   @Override
@@ -299,10 +304,9 @@ public final class NettyNetwork extends MultiplexedNetwork {
     return greeting;
   }
 
-  /** A certificate speaks only for the zones of its own group. */
   void receiveFrame(NodeId peer, FrameHeader header, byte[] payload) {
     Route route = header.toRoute(peer, getLocalNode());
-    if (!getGroupReplica(route.source()).equals(peer)) {
+    if (!routes.acceptsSource(peer, route.source())) {
       LOG.warn("Dropped a message from {} that names {} as its source", peer, route.source());
     } else if (!receivers.deliver(route, payload) && fallback != null) {
       deliverToFallback(fallback, route, payload);
@@ -322,7 +326,7 @@ public final class NettyNetwork extends MultiplexedNetwork {
   }
 
   private NodeId getGroupReplica(NodeId node) {
-    return groupReplicas.getOrDefault(node, node);
+    return routes.getGroupReplica(node);
   }
 
   void recordSend(boolean accepted, int size) {
@@ -410,11 +414,6 @@ public final class NettyNetwork extends MultiplexedNetwork {
   private static Map<NodeId, Topology.Node> indexByName(Topology topology) {
     return topology.listPeers().stream()
         .collect(Collectors.toMap(Topology.Node::name, node -> node));
-  }
-
-  private static Map<NodeId, NodeId> indexGroupReplicas(Topology topology) {
-    return topology.listNames().stream()
-        .collect(Collectors.toMap(name -> name, topology::getGroupReplica));
   }
 
   /** Hands an accepted connection to the peer that its certificate names. */

@@ -264,7 +264,10 @@ public final class NetworkClient {
     topology.recordZoneUse(zone);
     ServerGroup replicas =
         new ServerGroup(
-            loop, http, new LeaderFinder(loop, http, zone, bindUrls(NodeId.listReplicas(zone))));
+            loop,
+            http,
+            new LeaderFinder(
+                loop, http, zone, topology.bind(() -> getTopology().listZoneUrls(zone))));
     return new ZoneClient(zone, replicas, preferGateways(replicas, List::of), verifier);
   }
 

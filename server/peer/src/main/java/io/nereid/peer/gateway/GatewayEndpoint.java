@@ -134,9 +134,10 @@ public final class GatewayEndpoint {
       return;
     }
     if (service == null) {
+      // The gateway may have learned of a move before or after this replica.
       reply.fail(
-          ApiError.of(
-              ErrorCode.WRONG_ZONE, network.getLocalNode() + " has no zone " + call.zone()));
+          ApiError.ofRetryable(
+              ErrorCode.NOT_LEADER, network.getLocalNode() + " has no zone " + call.zone(), 200));
     } else if (isRead) {
       reads.add(priority, () -> service.invoke(call.operationId(), call.arguments(), reply), reply);
     } else {

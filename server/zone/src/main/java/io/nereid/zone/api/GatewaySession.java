@@ -142,7 +142,7 @@ final class GatewaySession {
       waiting.put(subscription.id(), subscription);
     } else {
       endSubscription(
-          subscription.id(), ApiError.of(ErrorCode.WRONG_ZONE, "this group has no zone " + zone));
+          subscription.id(), ApiError.of(ErrorCode.WRONG_ZONE, "the network has no zone " + zone));
     }
   }
 

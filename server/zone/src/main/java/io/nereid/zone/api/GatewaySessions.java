@@ -31,7 +31,7 @@ final class GatewaySessions {
 
   private final EventLoop loop;
   private final GatewayEndpoint endpoint;
-  private final List<Integer> groupZones;
+  private final int zoneCount;
 
   /** Those of the topology at the start, and any that have greeted since. */
   private final Set<NodeId> gateways;
@@ -51,7 +51,7 @@ final class GatewaySessions {
   GatewaySessions(ClientEnvironment env, Topology topology) {
     this.loop = env.loop();
     this.endpoint = new GatewayEndpoint(loop, env.network());
-    this.groupZones = topology.getGroup(env.network().getLocalNode().zone());
+    this.zoneCount = topology.getZoneCount();
     this.gateways = new LinkedHashSet<>(topology.listNames(NodeId.Role.GATEWAY));
     endpoint.setUpdateListener(this::onUpdate);
   }
@@ -88,8 +88,9 @@ final class GatewaySessions {
     return term;
   }
 
+  /** Any zone of the network may move here. */
   boolean hasZone(int zone) {
-    return groupZones.contains(zone);
+    return zone < zoneCount;
   }
 
   @Nullable ZoneFeed findFeed(int zone) {

@@ -3,6 +3,8 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.LinkUpdate.PeerUpdate;
 import io.nereid.zone.leader.LinkUpdate.ZoneUpdate;
@@ -10,9 +12,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,28 +32,56 @@ final class GroupLinks {
   private final ZoneContext context;
   private final EventLoop loop;
   private final long session;
-  private final List<Integer> ownZones;
 
-  /** Includes this group, unless it has only one zone. */
-  private final List<PeerGroup> groups = new ArrayList<>();
+  /** By first zone. Includes this group, unless it has had only one zone. */
+  private final Map<Integer, PeerGroup> groups = new LinkedHashMap<>();
 
   private final Map<Integer, PeerZone> peerZones = new HashMap<>();
   private final Map<Integer, Links> servingZones = new LinkedHashMap<>();
+  private Topology topology;
   private boolean isFlushScheduled;
 
   GroupLinks(ZoneContext context, EventLoop loop) {
     this.context = context;
     this.loop = loop;
     session = loop.getRandom().nextLong(Long.MAX_VALUE);
-    ownZones = context.topology().getGroup(context.getZone());
-    for (List<Integer> zones : context.topology().listGroups()) {
-      if (zones.size() > 1 || !zones.equals(ownZones)) {
-        PeerGroup group = new PeerGroup(context, loop, this, zones);
-        groups.add(group);
-        group.listZones().forEach(zone -> peerZones.put(zone.getZone(), zone));
+    topology = context.getNewestTopology();
+    assignZones();
+    loop.scheduleRepeating(TICK, this::tick);
+  }
+
+  /** A moving zone stays with its group until the other one serves it. */
+  private void assignZones() {
+    for (int zone = 0; zone < context.getZoneCount(); zone++) {
+      List<Integer> candidates = topology.listServingGroups(zone);
+      PeerZone known = peerZones.get(zone);
+      if (known != null && !candidates.contains(known.getGroup().getFirstZone())) {
+        known.moveTo(getGroup(candidates.getFirst()));
+      } else if (known == null && zone != context.getZone()) {
+        addPeerZone(zone, getGroup(candidates.getFirst()));
+      }
+      if (zone != context.getZone()) {
+        candidates.forEach(this::getGroup);
       }
     }
-    loop.scheduleRepeating(TICK, this::tick);
+  }
+
+  private PeerGroup getGroup(int firstZone) {
+    PeerGroup group = groups.get(firstZone);
+    if (group == null) {
+      group = new PeerGroup(context, loop, this, firstZone);
+      groups.put(firstZone, group);
+      if (firstZone == context.getZone()) {
+        addPeerZone(firstZone, group);
+      }
+    }
+    return group;
+  }
+
+  private void addPeerZone(int zone, PeerGroup group) {
+    PeerZone added = new PeerZone(zone, group, loop);
+    peerZones.put(zone, added);
+    group.addZone(added);
   }
 
   long getSession() {
@@ -57,13 +89,16 @@ final class GroupLinks {
   }
 
   PeerZone getPeerZone(int zone) {
+    if (zone == context.getZone()) {
+      getGroup(zone); // The log may hold a second zone before the topology shows it.
+    }
     return Objects.requireNonNull(peerZones.get(zone));
   }
 
   /** Exchanges the totals of all links, which also tells the peers who leads. */
   void addZone(Links zone) {
     servingZones.put(zone.getZone(), zone);
-    groups.forEach(PeerGroup::requestComplete);
+    groups.values().forEach(PeerGroup::requestComplete);
     sendTotals();
   }
 
@@ -74,17 +109,17 @@ final class GroupLinks {
 
   /** Sends every group a complete update. */
   void sendTotals() {
-    groups.forEach(PeerGroup::sendComplete);
+    groups.values().forEach(PeerGroup::sendComplete);
   }
 
   /** Sends every group {@code update}, which has no link. */
   void broadcast(ZoneUpdate update) {
-    groups.forEach(group -> group.enqueue(update));
+    groups.values().forEach(group -> group.enqueue(update));
   }
 
   void onUpdate(NodeId sender, LinkUpdate update) {
-    PeerZone senderZone = peerZones.get(sender.zone());
-    if (senderZone == null) {
+    PeerGroup group = groups.get(sender.zone());
+    if (group == null) {
       return;
     }
     try {
@@ -93,12 +128,18 @@ final class GroupLinks {
       LOG.warn("Dropped an update from {}: {}", sender, e.getMessage());
       return;
     }
-    PeerGroup group = senderZone.getGroup();
+
     if (!group.acceptUpdate(sender, update)) {
       return;
     }
     for (ZoneUpdate zoneUpdate : update.zones()) {
       PeerZone source = peerZones.get(zoneUpdate.zone());
+      if (source != null
+          && !source.getGroup().equals(group)
+          && zoneUpdate.isServing()
+          && topology.listServingGroups(source.getZone()).contains(sender.zone())) {
+        source.moveTo(group);
+      }
       // A certificate speaks only for the zones of its own group.
       if (source != null && source.getGroup().equals(group)) {
         deliverUpdate(source, zoneUpdate);
@@ -144,6 +185,8 @@ final class GroupLinks {
   /** Returns the state of all this group's zones, and of their links to {@code peers}. */
   List<ZoneUpdate> describeZones(List<PeerZone> peers) {
     List<ZoneUpdate> updates = new ArrayList<>();
+    Set<Integer> ownZones = new LinkedHashSet<>(topology.listServedZones(context.getZone()));
+    ownZones.addAll(servingZones.keySet());
     for (int zone : ownZones) {
       Links links = servingZones.get(zone);
       updates.add(
@@ -167,7 +210,7 @@ final class GroupLinks {
     // A group that serves no zone, such as the old replicas of a rebuilt one, must not attract the
     // peers' updates.
     if (servingZones.isEmpty()) {
-      groups.forEach(PeerGroup::discardUnsent);
+      groups.values().forEach(PeerGroup::discardUnsent);
       return;
     }
     SignedLedgerHeader newest = null;
@@ -178,14 +221,30 @@ final class GroupLinks {
         newest = header;
       }
     }
-    for (PeerGroup group : groups) {
+    for (PeerGroup group : groups.values()) {
       group.flush(newest);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The instance changes only with the topology.
+  private void followMoves(long nowNanos) {
+    if (topology != context.getNewestTopology()) {
+      topology = context.getNewestTopology();
+      assignZones();
+    }
+    ZoneMove move = topology.move();
+    PeerZone moving = move == null ? null : peerZones.get(move.zone());
+    // Updates hold only changes, so the one that showed the zone in its new group may be past.
+    if (moving != null
+        && (!moving.isServing() || nowNanos - moving.getHeardNanos() > PeerGroup.SILENT_NANOS)) {
+      topology.listServingGroups(moving.getZone()).forEach(it -> getGroup(it).requestComplete());
     }
   }
 
   private void tick() {
     long nowNanos = loop.nanoTime();
-    groups.forEach(group -> group.tick(nowNanos));
+    followMoves(nowNanos);
+    groups.values().forEach(group -> group.tick(nowNanos));
     servingZones.values().forEach(zone -> zone.tick(nowNanos));
   }
 }

@@ -34,7 +34,7 @@ final class PeerGroup {
   private final Network network;
   private final GroupLinks owner;
   private final int firstZone;
-  private final List<PeerZone> zones;
+  private final List<PeerZone> zones = new ArrayList<>();
   private final boolean isOwnGroup;
   private final List<ZoneUpdate> unsent = new ArrayList<>();
 
@@ -53,12 +53,11 @@ final class PeerGroup {
   private long receivedSequence;
   private long lastHeardNanos;
 
-  PeerGroup(ZoneContext context, EventLoop loop, GroupLinks owner, List<Integer> zones) {
+  PeerGroup(ZoneContext context, EventLoop loop, GroupLinks owner, int firstZone) {
     this.loop = loop;
     this.network = context.env().network();
     this.owner = owner;
-    this.firstZone = zones.getFirst();
-    this.zones = zones.stream().map(zone -> new PeerZone(zone, this, loop)).toList();
+    this.firstZone = firstZone;
     isOwnGroup = firstZone == context.getZone();
     // A new leader is connected to its peers' leaders only. Dialling all their followers at once
     // would delay the failover by the handshakes (journal/tail-latency.md).
@@ -68,8 +67,16 @@ final class PeerGroup {
         lastSentNanos - BROADCAST_NANOS * 3 / 4 * firstZone / context.getZoneCount();
   }
 
-  List<PeerZone> listZones() {
-    return zones;
+  int getFirstZone() {
+    return firstZone;
+  }
+
+  void addZone(PeerZone zone) {
+    zones.add(zone);
+  }
+
+  void removeZone(PeerZone zone) {
+    zones.remove(zone);
   }
 
   void enqueue(ZoneUpdate update) {

@@ -5,8 +5,8 @@ import io.nereid.runtime.EventLoop;
 /** What a group's leader has last heard from one zone. Owned by the event loop. */
 final class PeerZone {
   private final int zone;
-  private final PeerGroup group;
   private final EventLoop loop;
+  private PeerGroup group;
   private boolean isServing;
   private long heardNanos;
 
@@ -26,6 +26,20 @@ final class PeerZone {
 
   PeerGroup getGroup() {
     return group;
+  }
+
+  /** Exchanges the totals with {@code target}, since segments went to the other group. */
+  void moveTo(PeerGroup target) {
+    group.removeZone(this);
+    group = target;
+    isServing = false;
+    target.addZone(this);
+    target.requestComplete();
+    target.sendComplete();
+  }
+
+  boolean isServing() {
+    return isServing;
   }
 
   /** See {@link LinkUpdate.ZoneUpdate}. */

@@ -36,7 +36,8 @@ public final class RouteMonitor {
   private final EventLoop loop;
   private final Network network;
   private final Topology topology;
-  private final List<NodeId> peers;
+  private List<NodeId> peers;
+  private @Nullable Topology listedTopology;
   private final Map<NodeId, Long> heardNanos = new HashMap<>();
 
   /** By the first zone of each other group. */
@@ -47,16 +48,20 @@ public final class RouteMonitor {
     this.loop = env.loop();
     this.network = env.network();
     this.topology = topology;
-    this.peers =
-        topology.listPeerNames().stream()
-            .filter(node -> node.role() == NodeId.Role.ZONE)
-            .filter(node -> node.zone() != network.getLocalNode().zone())
-            .toList();
+    this.peers = listPeers();
     network.subscribe(TOPIC, this::receiveHeartbeat);
   }
 
+  /** A move may add a group. An added zone's group counts from the next start. */
+  private List<NodeId> listPeers() {
+    return network.getTopology(topology).listPeerNames().stream()
+        .filter(node -> node.role() == NodeId.Role.ZONE && node.zone() < topology.getZoneCount())
+        .filter(node -> node.zone() != network.getLocalNode().zone())
+        .toList();
+  }
+
   public void startHeartbeats(BooleanSupplier isLeader) {
-    if (!peers.isEmpty()) {
+    if (topology.getZoneCount() > 1) {
       Runnable task = () -> sendHeartbeats(isLeader.getAsBoolean());
       loop.execute(task);
       loop.scheduleRepeating(PERIOD, task);
@@ -69,7 +74,7 @@ public final class RouteMonitor {
         .filter(peer -> !isRecent(heardNanos.get(peer), SILENCE))
         .flatMap(
             peer ->
-                topology.getGroup(peer.zone()).stream()
+                network.getTopology(topology).getGroup(peer.zone()).stream()
                     .map(zone -> NodeId.ofReplica(zone, peer.index())))
         .toList();
   }
@@ -101,7 +106,12 @@ public final class RouteMonitor {
     return nanos != null && loop.nanoTime() - nanos <= timeout.toNanos();
   }
 
+  @SuppressWarnings("ReferenceEquality") // The instance changes only with the topology.
   private void sendHeartbeats(boolean isLeader) {
+    if (listedTopology != network.getTopology(topology)) {
+      listedTopology = network.getTopology(topology);
+      peers = listPeers();
+    }
     peers.forEach(peer -> network.send(peer, TOPIC, new Heartbeat(isLeader && isHeard(peer))));
   }
 

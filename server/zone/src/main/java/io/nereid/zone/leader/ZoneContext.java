@@ -33,6 +33,11 @@ public record ZoneContext(
     return env.network().getLocalNode().zone();
   }
 
+  /** See {@link io.nereid.runtime.net.Network#getTopology}. */
+  public Topology getNewestTopology() {
+    return env.network().getTopology(topology);
+  }
+
   public int getZoneCount() {
     return topology.getZoneCount();
   }
