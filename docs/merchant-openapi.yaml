@@ -11,7 +11,7 @@ paths:
   /v1/invoices:
     post:
       operationId: createInvoice
-      description: Create an invoice. A repeat with the same reference, amount and description returns the first.
+      description: Create an invoice. A repeat with the same reference, amount, description and shares returns the first.
       security: [{ apiKey: [invoice] }]
       requestBody:
         required: true
@@ -337,6 +337,25 @@ components:
         amount: { $ref: '#/components/schemas/Integer' }
         description: { type: string, description: At most 256 bytes. }
         expires_in_seconds: { type: integer, minimum: 1, maximum: 31622400, default: 900 }
+        shares: { $ref: '#/components/schemas/Shares' }
+    Shares:
+      type: array
+      description: The parts of `amount` that go to other channels. The merchant gets the rest.
+      minItems: 1
+      maxItems: 15
+      items:
+        type: object
+        required: [recipient, amount]
+        properties:
+          recipient: { type: string }
+          amount: { $ref: '#/components/schemas/Integer' }
+    SplitMember:
+      type: object
+      required: [index, count, hash]
+      properties:
+        index: { type: integer }
+        count: { type: integer }
+        hash: { type: string, description: The `split_hash` of its invoice. }
     Invoice:
       type: object
       required: [reference, amount, description, expires_at, status]
@@ -348,6 +367,8 @@ components:
         status: { enum: [open, paid, expired, cancelled] }
         cancelled_at: { type: string, format: date-time }
         payment_sequence: { $ref: '#/components/schemas/Integer' }
+        shares: { $ref: '#/components/schemas/Shares' }
+        split_hash: { type: string }
         uri: { type: string, description: What the shopper pays. Absent in events. }
     InvoiceCancellation:
       type: object
@@ -368,6 +389,8 @@ components:
         decimal_amount: { type: string }
         status: { enum: [final] }
         refunded_payment_id: { type: string }
+        split: { $ref: '#/components/schemas/SplitMember' }
+        grant_id: { type: string, description: 'The device, mandate or hold under which it was signed.' }
         receipt: { type: object, description: For `nereid receipt verify`. Absent in events and lists. }
     PaymentList:
       type: object
@@ -390,6 +413,8 @@ components:
         status: { enum: [final, pending, withdrawal, delivered, reclaimed] }
         finality_unknown: { type: boolean }
         refunded_payment_id: { type: string }
+        split: { $ref: '#/components/schemas/SplitMember' }
+        grant_id: { type: string }
         request_id: { type: string, description: The id of its refund or payout. Absent if the database lacks that. }
         row_index: { type: integer }
     DebitList:

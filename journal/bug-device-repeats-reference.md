@@ -1,4 +1,4 @@
-# A stolen device's transfer hides the payment of its reference (open)
+# A stolen device's transfer hid the payment of its reference
 
 **Found by** a model-run review. `HostileDeviceTest` reproduces it in Java. The TypeScript and merchant cases were found by reading.
 
@@ -9,4 +9,5 @@ The merchant server takes such a conflict as proof that a row was not paid. No w
 **Cause.** Both SDKs answer from a stored state of the reference without a search, since only the owner's wallets signed before devices existed.
 Java's index keeps the first stored state, so `synchronize` corrects it. TypeScript's `WalletState.findRecord` returns the latest state, and its `DebitIndex` keeps the last one.
 
-**Possible fix.** If the stored state has a `grant_id` and the store lacks earlier states, search first. The search returns the first match.
+**Fix.** If the stored state has a `grant_id` and the store lacks earlier states, the wallet searches first, and reports `unknown` while it cannot. The search returns the first match.
+Java's store marks a state that a search has confirmed or that it signed itself, so a device repeats its own payment without a request.

@@ -170,7 +170,9 @@ class MerchantServerIT {
     // As if a leader had stopped between the invoice's commit and the events'.
     if (isMatched) {
       shop.database.call(
-          sql -> new Invoices(sql).payInvoices(List.of(new Invoices.Credit("order", 500, 0, 2))));
+          sql ->
+              new Invoices(sql)
+                  .payInvoices(List.of(new Invoices.Credit("order", 500, 0, 2, null))));
     }
 
     shop.startServer(shop.wallet, shop.database);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.nereid.client.rpc.Chain;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.CreditState;
+import io.nereid.protocol.channel.SplitMember;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param amount in minor units; negative if it is outgoing
  * @param refundedPaymentId the payment that a refund's reference names
  * @param late true if it pays an invoice after its expiry, and otherwise absent
+ * @param split its position in a payment to several recipients
+ * @param grantId the device, mandate or hold under which it was signed
  */
 public record HistoryEntry(
     Type type,
@@ -35,7 +38,9 @@ public record HistoryEntry(
     String decimalAmount,
     StateRecord.Status status,
     @Nullable Hash refundedPaymentId,
-    @Nullable Boolean late) {
+    @Nullable Boolean late,
+    @Nullable SplitMember split,
+    @Nullable Hash grantId) {
   /** The kinds of element. */
   public enum Type {
     PAYMENT_SENT,
@@ -66,7 +71,9 @@ public record HistoryEntry(
         amounts.toDecimal(-terms.amount()),
         record.status(),
         refunded,
-        null);
+        null,
+        terms.split(),
+        terms.grantId());
   }
 
   public static HistoryEntry fromCredit(CreditRecord record, Amounts amounts) {
@@ -75,6 +82,7 @@ public record HistoryEntry(
 
   public static HistoryEntry fromCredit(CreditRecord record, Amounts amounts, boolean isLate) {
     CreditState state = record.credit().state();
+    Transfer terms = record.debit() == null ? null : record.debit().terms();
     String reference = Chain.CREDITS.getReference(record);
     Hash refunded = findRefundedPayment(reference);
     Type type =
@@ -88,13 +96,15 @@ public record HistoryEntry(
         record.getCreditSequence(),
         Instant.ofEpochMilli(Chain.CREDITS.getTime(record)).toString(),
         state.sourceId(),
-        record.debit() == null ? null : record.debit().terms().sender(),
+        terms == null ? null : terms.sender(),
         reference,
         state.amount(),
         amounts.toDecimal(state.amount()),
         StateRecord.Status.FINAL,
         refunded,
-        isLate ? true : null);
+        isLate ? true : null,
+        terms == null ? null : terms.split(),
+        terms == null ? null : terms.grantId());
   }
 
   /**
@@ -119,7 +129,9 @@ public record HistoryEntry(
         decimalAmount,
         status,
         findRefundedPayment(terms.reference()),
-        late);
+        late,
+        terms.split(),
+        terms.grantId());
   }
 
   /** Passes the elements of both chains to the consumers, in the order of the zone's signatures. */

@@ -2,15 +2,18 @@ package io.nereid.client;
 
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.KeyFile;
+import io.nereid.client.wallet.Payment;
 import io.nereid.protocol.api.Delegation;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.grant.DeviceAuthorization;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,19 @@ public record Signer(
   }
 
   public Invoice signInvoice(long amount, String reference, String description, Instant expiresAt) {
+    return signInvoice(amount, reference, description, expiresAt, null);
+  }
+
+  /** {@code shares} are the parts of {@code amount} that go to other recipients, if any. */
+  public Invoice signInvoice(
+      long amount,
+      String reference,
+      String description,
+      Instant expiresAt,
+      @Nullable List<Split.Part> shares) {
+    if (shares != null) {
+      shares.forEach(share -> Payment.requireValidRecipient(share.recipient(), address));
+    }
     return Invoice.sign(
         new Invoice.Terms(
             networkId,
@@ -57,7 +73,8 @@ public record Signer(
             amount,
             References.requireValid(reference),
             expiresAt.toEpochMilli(),
-            description),
+            description,
+            shares),
         requireOwnerKey("an invoice"));
   }
 

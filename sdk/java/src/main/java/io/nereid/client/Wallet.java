@@ -18,12 +18,14 @@ import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.GrantEvidence;
@@ -240,6 +242,17 @@ public final class Wallet implements AutoCloseable {
     return signer.signInvoice(amount, reference, description, expiresAt);
   }
 
+  /** Signs an invoice whose payment also pays {@code shares} of {@code amount}, all or none. */
+  public Invoice createInvoice(
+      long amount,
+      String reference,
+      String description,
+      Duration lifetime,
+      List<Split.Part> shares) {
+    return signer.signInvoice(
+        amount, reference, description, connection.readTime().plus(lifetime), shares);
+  }
+
   public Delegation createDelegation(PublicKey delegate, Instant expiresAt) {
     return signer.signDelegation(delegate, expiresAt);
   }
@@ -290,6 +303,12 @@ public final class Wallet implements AutoCloseable {
   /** Returns normally if the three signatures of {@code receipt} are valid. */
   public void verifyReceipt(Receipt receipt) {
     connection.await(() -> connection.getNetwork().verifyReceipt(receipt, timeout));
+  }
+
+  /** Returns normally if {@code proof} shows the debit of every part of its split. */
+  public void verifySplitReceipt(SplitReceipt proof) {
+    proof.requireConsistent();
+    verifyReceipt(proof.receipt());
   }
 
   public EvidenceSource refreshEvidence() {

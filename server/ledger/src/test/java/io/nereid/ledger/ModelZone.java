@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /** A zone without replication that signs one block per entry. Its key also forges, on request. */
 final class ModelZone {
@@ -98,6 +99,17 @@ final class ModelZone {
   }
 
   StateEvidence signDebit(SigningKey sender, Address recipient, long amount, long linkSequence) {
+    return signDebit(
+        sender, recipient, amount, linkSequence, (terms, _) -> SignedTransfer.sign(terms, sender));
+  }
+
+  /** {@code signer} gets the owner's plain terms and their opening, and may change the terms. */
+  StateEvidence signDebit(
+      SigningKey sender,
+      Address recipient,
+      long amount,
+      long linkSequence,
+      BiFunction<Transfer, StateOpening, SignedTransfer> signer) {
     Address address = getAddress(sender);
     Channel channel = getChannel(address);
     Hash priorHash =
@@ -108,10 +120,10 @@ final class ModelZone {
     channel.sequence++;
     StateOpening opening = new StateOpening(channel.totals, Hash.ZERO);
     SignedTransfer transfer =
-        SignedTransfer.sign(
+        signer.apply(
             Transfer.create(
                 networkId, address, recipient, amount, channel.sequence, priorHash, 0, "", opening),
-            sender);
+            opening);
     Inclusion inclusion = signEntry(new Entry.Debit(transfer, opening, linkSequence));
     channel.states.add(
         new StateEvidence(new DebitEvidence(transfer, linkSequence, inclusion), opening));

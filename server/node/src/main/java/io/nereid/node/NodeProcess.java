@@ -77,6 +77,7 @@ final class NodeProcess {
   /** A replica whose heap fills up before its zones do could not even restart. */
   private static void requireHeap(List<HostedNode.Directories> nodes) {
     long requiredBytes = 0;
+    long grantBytes = 0;
     int maxChannels = 0;
     for (HostedNode.Directories node : nodes) {
       NodeDirectory.Settings settings = node.config().readSettings();
@@ -84,6 +85,7 @@ final class NodeProcess {
         int zoneCount =
             node.config().readNetwork().topology().getGroup(settings.name().zone()).size();
         requiredBytes += zoneCount * settings.resolveZoneOptions().computeRequiredHeapBytes();
+        grantBytes += zoneCount * settings.resolveZoneOptions().computeGrantHeapBytes();
         maxChannels = Math.max(maxChannels, settings.resolveZoneOptions().maxChannels());
       }
     }
@@ -93,6 +95,14 @@ final class NodeProcess {
       throw new ClusterException(
           "max_channels is %d, which needs -Xmx%dm in jvm.options, but the heap limit is %d MiB"
               .formatted(maxChannels, requiredMib, heapMib));
+    }
+    // A replica that ran before grants existed must still start.
+    long fullMib = Math.ceilDiv(requiredBytes + grantBytes, 1 << 20);
+    if (heapMib < fullMib) {
+      LOG.warn(
+          "The heap limit is {} MiB, but max_channels with every grant that they may have need -Xmx{}m in jvm.options",
+          heapMib,
+          fullMib);
     }
   }
 

@@ -1,15 +1,20 @@
 package io.nereid.cli.wallet;
 
+import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.cli.OutputFile;
 import io.nereid.client.Amounts;
 import io.nereid.client.merchant.QrCode;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.channel.Split;
+import io.nereid.protocol.core.Address;
 import io.nereid.runtime.config.SecretFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +58,12 @@ final class InvoiceCommand implements Callable<Integer> {
       description = "Default: ${DEFAULT-VALUE}.")
   Duration lifetime;
 
+  @Option(
+      names = "--share",
+      paramLabel = "ADDRESS=AMOUNT",
+      description = "A part of AMOUNT for another recipient, such as a platform's fee. Up to 15.")
+  List<String> shareTexts = new ArrayList<>();
+
   @Option(names = "--qr", description = "Also draw the QR code on standard error.")
   boolean drawQrCode;
 
@@ -71,7 +82,14 @@ final class InvoiceCommand implements Callable<Integer> {
     Invoice invoice =
         options
             .unlock()
-            .signInvoice(amount, reference, description, options.computeExpiry(lifetime));
+            .signInvoice(
+                amount,
+                reference,
+                description,
+                options.computeExpiry(lifetime),
+                shareTexts.isEmpty()
+                    ? null
+                    : shareTexts.stream().map(text -> parseShare(text, amounts)).toList());
     options.getDirectory().getIssuedInvoices().saveInvoice(invoice);
     if (qrOutput != null) {
       ByteArrayOutputStream png = new ByteArrayOutputStream();
@@ -91,5 +109,14 @@ final class InvoiceCommand implements Callable<Integer> {
             invoice),
         invoice.toUri());
     return 0;
+  }
+
+  private static Split.Part parseShare(String text, Amounts amounts) {
+    int separator = text.indexOf('=');
+    if (separator < 0) {
+      throw new CommandException("--share is '" + text + "', expected ADDRESS=AMOUNT");
+    }
+    return new Split.Part(
+        Address.parse(text.substring(0, separator)), amounts.parse(text.substring(separator + 1)));
   }
 }

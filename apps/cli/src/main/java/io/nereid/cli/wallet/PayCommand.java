@@ -12,6 +12,7 @@ import io.nereid.runtime.config.JsonFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,7 +56,9 @@ final class PayCommand implements Callable<Integer> {
     PaymentResult result = recipient.contains(":") ? payInvoice(amounts) : payAddress(amounts);
     int exitCode = PaymentReport.fromResult(result, amounts).print(output);
     if (receiptOutput != null && result.toReceipt().isPresent()) {
-      JsonFiles.write(receiptOutput.path(), result.toReceipt().get());
+      JsonFiles.write(
+          receiptOutput.path(),
+          result.toSplitReceipt().<Record>map(proof -> proof).orElse(result.toReceipt().get()));
     }
     return exitCode;
   }
@@ -86,10 +89,15 @@ final class PayCommand implements Callable<Integer> {
       }
       Terminal.confirm(
           Terminal.sanitize(
-              "Pay %s to %s for '%s'?"
+              "Pay %s to %s%s for '%s'?"
                   .formatted(
                       amounts.format(terms.amount()),
                       terms.merchant(),
+                      terms.shares() == null
+                          ? ""
+                          : terms.shares().stream()
+                              .map(share -> ReceiptCommand.describePart(share, amounts))
+                              .collect(Collectors.joining(", ", " (of which ", ")")),
                       terms.description().isEmpty() ? terms.reference() : terms.description())));
     } else if (amounts.parse(amountText) != terms.amount()) {
       throw new CommandException(

@@ -5,6 +5,7 @@ import io.nereid.client.Amounts;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.DebitEvidence;
@@ -25,7 +26,8 @@ record PaymentReport(
     String reference,
     @Nullable Hash transferId,
     @Nullable Long sequence,
-    @Nullable Receipt receipt) {
+    @Nullable Receipt receipt,
+    @Nullable Split split) {
   /** Of a failure, which says nothing about the payment. The usual 1 would mean abandoned. */
   static final int ERROR_EXIT_CODE = 6;
 
@@ -45,7 +47,8 @@ record PaymentReport(
         payment.reference(),
         result.transferId(),
         debit == null ? null : debit.terms().sequence(),
-        result.toReceipt().orElse(null));
+        result.toReceipt().orElse(null),
+        payment.toSplit(debit == null ? payment.reference() : debit.terms().reference()));
   }
 
   static int getExitCode(PaymentResult.Status status) {
@@ -62,12 +65,13 @@ record PaymentReport(
   int print(Output output) {
     String summary =
         "%s %s to %s\n  reference  %s%s"
-            .formatted(
-                decimalAmount,
-                currency,
-                recipient,
-                Terminal.sanitize(reference),
-                transferId == null ? "" : "\n  transfer   " + transferId);
+                .formatted(
+                    decimalAmount,
+                    currency,
+                    recipient,
+                    Terminal.sanitize(reference),
+                    transferId == null ? "" : "\n  transfer   " + transferId)
+            + (split == null ? "" : "\n  parts      " + split.parts().size());
     output.printResult(this, describeStatus(status, duplicate, summary, message));
 
     return getExitCode(status);

@@ -8,6 +8,7 @@ import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
@@ -104,7 +105,11 @@ final class PaymentStatusCommand implements Callable<Integer> {
     DebitEvidence debit = lookup.debit();
     if (debit != null) {
       Receipt receipt = lookup.receipt();
-      Payment payment = new Payment(address, debit.terms().amount(), debit.terms().reference());
+      Split split = lookup.split();
+      Payment payment =
+          split == null || !split.reference().equals(debit.terms().reference())
+              ? new Payment(address, debit.terms().amount(), debit.terms().reference())
+              : Payment.fromSplit(split);
       return PaymentReport.fromResult(
               new PaymentResult(
                   lookup.status(),

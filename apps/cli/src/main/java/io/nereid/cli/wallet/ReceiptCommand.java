@@ -6,6 +6,7 @@ import io.nereid.client.Amounts;
 import io.nereid.client.Connection;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.protocol.block.BlockHeader;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
@@ -13,6 +14,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.config.JsonFiles;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +39,7 @@ public final class ReceiptCommand {
   private static final long MAX_FILE_BYTES = 1 << 20;
 
   /** The output of {@code pay --json} and a webhook's body both hold a receipt in this field. */
-  private record Container(@Nullable Receipt receipt) {}
+  private record Container(@Nullable Receipt receipt, @Nullable Split split) {}
 
   private record Result(
       boolean valid,
@@ -48,12 +51,17 @@ public final class ReceiptCommand {
       String currency,
       String reference,
       String time,
-      long ledgerHeight) {}
+      long ledgerHeight,
+      @Nullable Split split) {}
 
   static Receipt readReceipt(Path file) {
     Ranges.require("the size of " + file, file.toFile().length(), 0, MAX_FILE_BYTES);
     Receipt contained = JsonFiles.read(file, Container.class).receipt;
     return contained != null ? contained : JsonFiles.read(file, Receipt.class);
+  }
+
+  static String describePart(Split.Part part, Amounts amounts) {
+    return amounts.format(part.amount()) + " to " + part.recipient();
   }
 
   static String describeReceipt(Receipt receipt, Amounts amounts) {
@@ -103,9 +111,15 @@ public final class ReceiptCommand {
             "With --genesis: a saved GET /v1/ledger/head, for zone keys that have been replaced.")
     @Nullable Path headFile;
 
+    private @Nullable Split split;
+
     @Override
     public Integer call() {
       Receipt receipt = readReceipt(file);
+      split = JsonFiles.read(file, Container.class).split;
+      if (split != null) {
+        new SplitReceipt(split, receipt).requireConsistent();
+      }
       if (genesisFile != null) {
         verifyOffline(receipt, JsonFiles.read(genesisFile, Genesis.class));
         return 0;
@@ -150,11 +164,17 @@ public final class ReceiptCommand {
               amounts.currency().code(),
               terms.reference(),
               Instant.ofEpochMilli(receipt.credit().inclusion().header().time()).toString(),
-              ledgerHeight),
+              ledgerHeight,
+              split),
           "Valid under the zone keys of "
               + (ledgerHeight == 0 ? "the genesis" : "ledger block " + ledgerHeight)
               + ":\n"
-              + describeReceipt(receipt, amounts));
+              + describeReceipt(receipt, amounts)
+              + (split == null
+                  ? ""
+                  : split.parts().stream()
+                      .map(part -> "\n  part       " + describePart(part, amounts))
+                      .collect(Collectors.joining())));
     }
   }
 }

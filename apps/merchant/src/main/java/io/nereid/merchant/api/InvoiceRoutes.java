@@ -3,6 +3,7 @@ package io.nereid.merchant.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.client.References;
 import io.nereid.client.Signer;
+import io.nereid.client.wallet.Payment;
 import io.nereid.merchant.RequestException;
 import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.ApiKey;
@@ -11,6 +12,7 @@ import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Invoices;
 import io.nereid.merchant.store.StoredInvoice;
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import java.time.Duration;
@@ -29,7 +31,8 @@ public final class InvoiceRoutes {
       String reference,
       long amount,
       @Nullable String description,
-      @Nullable Long expiresInSeconds) {}
+      @Nullable Long expiresInSeconds,
+      @Nullable List<Split.Part> shares) {}
 
   record Cancellation(String reference) {}
 
@@ -85,7 +88,12 @@ public final class InvoiceRoutes {
             ApiRequest.requirePrintable("reference", References.requireValid(body.reference)),
             zone.getNetworkTime().plusSeconds(lifetime).toEpochMilli(),
             ApiRequest.requirePrintable(
-                "description", Objects.requireNonNullElse(body.description, "")));
+                "description", Objects.requireNonNullElse(body.description, "")),
+            body.shares);
+    if (body.shares != null) {
+      body.shares.forEach(
+          share -> Payment.requireValidRecipient(share.recipient(), signer.address()));
+    }
     // The failure of one insertion would fail its whole batch.
     if (!database.canStore(terms.reference() + terms.description())) {
       throw new MalformedException(
@@ -93,11 +101,17 @@ public final class InvoiceRoutes {
               .formatted(terms.reference(), terms.description()));
     }
     StoredInvoice stored = Objects.requireNonNull(insertions.call(terms).get(terms.reference()));
-    if (stored.amount() != terms.amount() || !stored.description().equals(terms.description())) {
+    if (stored.amount() != terms.amount()
+        || !stored.description().equals(terms.description())
+        || !Objects.equals(stored.shares(), terms.shares())) {
       throw new RequestException(
           RequestException.Code.CONFLICT,
-          "reference '%s' has an invoice with amount %d and description '%s'"
-              .formatted(stored.reference(), stored.amount(), stored.description()));
+          "reference '%s' has an invoice with amount %d, description '%s' and shares %s"
+              .formatted(
+                  stored.reference(),
+                  stored.amount(),
+                  stored.description(),
+                  Objects.requireNonNullElse(stored.shares(), List.of())));
     }
     return signInvoice(stored);
   }
@@ -148,7 +162,11 @@ public final class InvoiceRoutes {
         stored,
         signer
             .signInvoice(
-                stored.amount(), stored.reference(), stored.description(), stored.parseExpiry())
+                stored.amount(),
+                stored.reference(),
+                stored.description(),
+                stored.parseExpiry(),
+                stored.shares())
             .toUri());
   }
 }

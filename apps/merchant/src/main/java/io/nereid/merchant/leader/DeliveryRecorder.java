@@ -187,7 +187,11 @@ record DeliveryRecorder(
       if (delivery.reference != null && payment.sequence() > 0) {
         credits.add(
             new Invoices.Credit(
-                delivery.reference, payment.amount(), delivery.timeMillis, payment.sequence()));
+                delivery.reference,
+                payment.amount(),
+                delivery.timeMillis,
+                payment.sequence(),
+                payment.split()));
       }
     }
     credits.sort(Comparator.comparingLong(Invoices.Credit::sequence));
@@ -201,7 +205,7 @@ record DeliveryRecorder(
       return Event.Type.PAYMENT_DUPLICATE;
     } else if (invoice.isExpiredAt(delivery.timeMillis)) {
       return Event.Type.PAYMENT_LATE;
-    } else if (delivery.payment.amount() != invoice.amount()) {
+    } else if (!invoice.hasAmounts(delivery.payment)) {
       return Event.Type.PAYMENT_WRONG_AMOUNT;
     }
     return invoice.status() == StoredInvoice.Status.CANCELLED

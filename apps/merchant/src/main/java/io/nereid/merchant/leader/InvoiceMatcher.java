@@ -157,15 +157,13 @@ final class InvoiceMatcher {
 
   private Match createMatch(CreditRecord credit, @Nullable StoredInvoice stored) {
     StoredInvoice invoice = stored == null ? null : stored.rewindTo(credit.getCreditSequence());
-    Event.Type type = classifyCredit(credit, invoice);
-    return new Match(
-        credit,
-        HistoryEntry.fromCredit(credit, amounts),
-        type,
-        type == Event.Type.PAYMENT_UNMATCHED ? null : invoice);
+    HistoryEntry payment = HistoryEntry.fromCredit(credit, amounts);
+    Event.Type type = classifyCredit(credit, payment, invoice);
+    return new Match(credit, payment, type, type == Event.Type.PAYMENT_UNMATCHED ? null : invoice);
   }
 
-  private static Event.Type classifyCredit(CreditRecord credit, @Nullable StoredInvoice invoice) {
+  private static Event.Type classifyCredit(
+      CreditRecord credit, HistoryEntry payment, @Nullable StoredInvoice invoice) {
     if (credit.source() != CreditRecord.Source.PAYMENT) {
       return Event.Type.DEPOSIT;
     }
@@ -180,7 +178,7 @@ final class InvoiceMatcher {
     if (invoice.isExpiredAt(Chain.CREDITS.getTime(credit))) {
       return Event.Type.PAYMENT_LATE;
     }
-    if (credit.credit().state().amount() != invoice.amount()) {
+    if (!invoice.hasAmounts(payment)) {
       return Event.Type.PAYMENT_WRONG_AMOUNT;
     }
     // An open invoice that the credit could have paid was created after the credit.
@@ -194,7 +192,8 @@ final class InvoiceMatcher {
         getReference(credit),
         credit.credit().state().amount(),
         Chain.CREDITS.getTime(credit),
-        credit.getCreditSequence());
+        credit.getCreditSequence(),
+        Objects.requireNonNull(credit.debit()).terms().split());
   }
 
   private static String getReference(CreditRecord credit) {

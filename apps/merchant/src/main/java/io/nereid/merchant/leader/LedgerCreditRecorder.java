@@ -126,6 +126,8 @@ record LedgerCreditRecorder(
         new Amounts(connection.getNetwork().getGenesis().currency()).toDecimal(amount),
         StateRecord.Status.FINAL,
         null,
+        null,
+        null,
         null);
   }
 

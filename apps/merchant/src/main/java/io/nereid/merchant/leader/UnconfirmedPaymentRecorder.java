@@ -113,6 +113,8 @@ final class UnconfirmedPaymentRecorder {
             new Amounts(connection.getNetwork().getGenesis().currency()).toDecimal(amount),
             StateRecord.Status.PENDING,
             null,
+            null,
+            null,
             null)
         .withTerms(transfer.terms());
   }

@@ -1,6 +1,11 @@
 package io.nereid.merchant.store;
 
 import io.nereid.protocol.api.Invoice;
+import io.nereid.protocol.channel.Split;
+import io.nereid.protocol.channel.SplitMember;
+import io.nereid.protocol.codec.Json;
+import io.nereid.protocol.core.Hash;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -10,11 +15,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The table of invoices, by canonical reference. Only the leader pays or expires one. */
 public record Invoices(Sql sql) {
   /** A credit with the canonical {@code reference}, and the time of its block. */
-  public record Credit(String reference, long amount, long timeMillis, long sequence) {}
+  public record Credit(
+      String reference, long amount, long timeMillis, long sequence, @Nullable SplitMember split) {
+    String formatSplitHash() {
+      return split == null ? "" : split.hash().toString();
+    }
+  }
 
   /**
    * Inserts those of {@code invoices} whose reference is new. No credit up to {@code
@@ -25,17 +36,23 @@ public record Invoices(Sql sql) {
       List<Invoice.Terms> invoices, long priorCreditSequence, long notBeforeMillis) {
     // One order of insertion keeps two servers from deadlocking.
     sql.updateRows(
-        "INSERT INTO invoices (reference, amount, description, expires_at, prior_credit_sequence, not_before) VALUES :rows ON CONFLICT DO NOTHING",
+        "INSERT INTO invoices (reference, amount, description, expires_at, prior_credit_sequence, not_before, shares, split_hash) VALUES :rows ON CONFLICT DO NOTHING",
         invoices.stream().sorted(Comparator.comparing(Invoice.Terms::reference)).toList(),
-        terms ->
-            new Object[] {
-              terms.reference(),
-              terms.amount(),
-              terms.description(),
-              terms.expiresAt(),
-              priorCreditSequence,
-              notBeforeMillis
-            });
+        terms -> {
+          Split split = terms.toSplit();
+          return new @Nullable Object[] {
+            terms.reference(),
+            terms.amount() - StoredInvoice.sumShares(terms.shares()),
+            terms.description(),
+            terms.expiresAt(),
+            priorCreditSequence,
+            notBeforeMillis,
+            terms.shares() == null
+                ? null
+                : new String(Json.encode(terms.shares()), StandardCharsets.UTF_8),
+            split == null ? "" : split.computeHash().toString()
+          };
+        });
   }
 
   /**
@@ -86,31 +103,33 @@ public record Invoices(Sql sql) {
 
   /**
    * Pays each open invoice with the first of {@code credits} that follows it, is timely and has its
-   * amount. Returns a mutable map of those invoices.
+   * amount and split. Returns a mutable map of those invoices.
    */
   public Map<String, StoredInvoice> payInvoices(List<Credit> credits) {
     Map<String, StoredInvoice> paid = new HashMap<>();
     // A later credit is no more timely, so only the first that follows the invoice can pay it.
-    Map<Map.Entry<String, Long>, Long> previousSequences = new HashMap<>();
+    Map<List<Object>, Long> previousSequences = new HashMap<>();
     // With a plain test for 'OPEN', old statistics would make the planner scan the open invoices.
     sql.queryRows(
             """
         UPDATE invoices SET status = 'PAID', payment_sequence = credit.column4 FROM (VALUES :rows) AS credit
         WHERE reference = credit.column1 AND expires_at >= credit.column3 AND amount = CASE status WHEN 'OPEN' THEN credit.column2 END
-          AND prior_credit_sequence BETWEEN credit.column5 AND credit.column4 - 1
-        RETURNING reference, amount, description, expires_at, status, payment_sequence, cancelled_at
+          AND prior_credit_sequence BETWEEN credit.column5 AND credit.column4 - 1 AND split_hash = credit.column6
+        RETURNING reference, amount, description, expires_at, status, payment_sequence, cancelled_at, shares, split_hash
         """,
             credits,
             credit -> {
               Long previous =
                   previousSequences.put(
-                      Map.entry(credit.reference, credit.amount), credit.sequence);
+                      List.of(credit.reference, credit.amount, credit.formatSplitHash()),
+                      credit.sequence);
               return new Object[] {
                 credit.reference,
                 credit.amount,
                 credit.timeMillis,
                 credit.sequence,
-                Objects.requireNonNullElse(previous, 0L)
+                Objects.requireNonNullElse(previous, 0L),
+                credit.formatSplitHash()
               };
             },
             Invoices::readInvoice)
@@ -162,13 +181,20 @@ public record Invoices(Sql sql) {
 
   private static StoredInvoice readInvoice(ResultSet row) throws SQLException {
     Long cancelledAt = Sql.readNullableLong(row, "cancelled_at");
+    String sharesJson = row.getString("shares");
+    List<Split.Part> shares =
+        sharesJson == null
+            ? null
+            : List.of(Json.decode(sharesJson.getBytes(StandardCharsets.UTF_8), Split.Part[].class));
     return new StoredInvoice(
         row.getString("reference"),
-        row.getLong("amount"),
+        row.getLong("amount") + StoredInvoice.sumShares(shares),
         row.getString("description"),
         Instant.ofEpochMilli(row.getLong("expires_at")).toString(),
         StoredInvoice.Status.valueOf(row.getString("status")),
         Sql.readNullableLong(row, "payment_sequence"),
-        cancelledAt == null ? null : Instant.ofEpochMilli(cancelledAt).toString());
+        cancelledAt == null ? null : Instant.ofEpochMilli(cancelledAt).toString(),
+        shares,
+        shares == null ? null : Hash.parse(row.getString("split_hash")));
   }
 }

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 public final class JvmOptions {
   public static final String FILE_NAME = "jvm.options";
 
-  /** Holds a zone at its default channel limit. */
-  private static final int MAX_MIB_PER_ZONE = 1_536;
+  /** Holds a zone at its default limits on channels and grants. */
+  private static final int MAX_MIB_PER_ZONE = 2_624;
 
   private static final List<String> COMMON_OPTIONS =
       List.of(

@@ -144,6 +144,8 @@ public final class Statement {
               amounts.toDecimal(amount),
               StateRecord.Status.FINAL,
               null,
+              null,
+              null,
               null),
           totals);
     }

@@ -129,7 +129,25 @@ public final class PaymentIndex {
     addNumberedReference(terms.recipient(), reference);
   }
 
+  boolean isMarkedFirst(Transfer terms) {
+    return log.get(createKey("first", terms.sender(), terms.sequence()), Boolean.class) != null;
+  }
+
+  void markFirst(Transfer terms) {
+    log.put(createKey("first", terms.sender(), terms.sequence()), Boolean.class, true);
+  }
+
+  @Nullable StateRecord findMemberOfOtherChannel(Address sender, long sequence) {
+    return log.get(createKey("other-member", sender, sequence), StateRecord.class);
+  }
+
   void putStateOfOtherChannel(StateRecord record) {
+    if (record.terms().split() != null) {
+      log.put(
+          createKey("other-member", record.terms().sender(), record.terms().sequence()),
+          StateRecord.class,
+          record);
+    }
     Address recipient = record.terms().recipient();
     String reference = References.canonicalize(record.terms().reference());
     hasOtherChannels = true;

@@ -313,6 +313,34 @@ public final class WalletStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the stored state {@code sequence} of {@code sender}, if that is a member of a split.
+   */
+  public @Nullable StateRecord findSplitMember(Address sender, long sequence) {
+    return sender.equals(address)
+        ? findState(sequence)
+        : index.findMemberOfOtherChannel(sender, sequence);
+  }
+
+  /**
+   * Returns whether a state that the store lacks may be the payment of the reference of {@code
+   * record}. A stolen device can repeat a paid reference, which the zone does not forbid.
+   */
+  public boolean mayLackFirstPayment(StateRecord record) {
+    Transfer terms = record.terms();
+    return terms.grantId() != null
+        && terms.sender().equals(address)
+        && terms.sequence() > (gapEnd > 0 ? gapStart : signedSequence + 1)
+        && !index.isMarkedFirst(terms);
+  }
+
+  /** Records that a search has found no earlier state with the reference of {@code record}. */
+  public void markFirstPayment(StateRecord record) {
+    if (mayLackFirstPayment(record)) {
+      index.markFirst(record.terms());
+    }
+  }
+
   /** Records that the states {@code from} to {@code to} are stored. */
   public void shrinkGap(long from, long to) {
     if (from <= gapStart && to >= gapEnd) {

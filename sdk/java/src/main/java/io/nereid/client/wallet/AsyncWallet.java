@@ -70,6 +70,7 @@ public final class AsyncWallet implements AutoCloseable {
   private final ChannelRefresher refresher;
   private final PaymentQueue payments;
   private final LedgerOperations ledgerOperations;
+  private final SplitTracker splits;
   private final PaymentFinder finder;
   private final CreditFetcher creditFetcher;
   private final Payee payee;
@@ -117,7 +118,8 @@ public final class AsyncWallet implements AutoCloseable {
     this.payments = new PaymentQueue(context);
     this.payee = new Payee(context);
     this.ledgerOperations = new LedgerOperations(context);
-    this.finder = new PaymentFinder(context, payments, ledgerOperations);
+    this.splits = new SplitTracker(context, payments.getPipeline());
+    this.finder = new PaymentFinder(context, payments, ledgerOperations, splits);
     this.creditFetcher = new CreditFetcher(network, store, refresher.getZoneReader());
   }
 
@@ -144,7 +146,7 @@ public final class AsyncWallet implements AutoCloseable {
   /**
    * Pays once per recipient and reference, however often it is called. Concurrent payments are
    * signed in the order of the calls. A payment to a ledger account is a withdrawal, which is final
-   * once the ledger has paid it.
+   * once the ledger has paid it. One with shares pays all of its recipients or none.
    */
   public CompletableFuture<PaymentResult> pay(Payment payment, Duration timeout) {
     return pay(validatePayment(payment), timeout);
@@ -153,7 +155,7 @@ public final class AsyncWallet implements AutoCloseable {
   /** Throws if this wallet could never make {@code payment}. Any thread may call it. */
   public ValidPayment validatePayment(Payment payment) {
     RefundReference.requireUnreserved(References.requireValid(payment.reference()));
-    requireValidRecipient(payment.recipient());
+    payment.listRecipients().forEach(this::requireValidRecipient);
     return new ValidPayment(payment);
   }
 
@@ -190,9 +192,10 @@ public final class AsyncWallet implements AutoCloseable {
   public CompletableFuture<PaymentResult> payInvoice(Invoice invoice, Duration timeout) {
     invoice.verify(network.getNetworkId());
     Invoice.Terms terms = invoice.terms();
-    requireValidRecipient(terms.merchant());
+    Payment payment = Payment.fromInvoice(invoice);
+    payment.listRecipients().forEach(this::requireValidRecipient);
     return enqueue(
-        Payment.fromInvoice(invoice),
+        payment,
         new PaymentCall.Terms(terms.reference(), terms.expiresAt(), TransferOptions.DEFAULT, null),
         null,
         timeout);
@@ -550,13 +553,21 @@ public final class AsyncWallet implements AutoCloseable {
         CompletableFuture.allOf(
             finder.refreshIfOfOtherChannel(payment.toKey(), timeout),
             finder.refreshIfZoneIsSealed(payment.toKey(), timeout));
-    return payments
-        .add(payment, terms, addZoneCheck(payment.recipient(), precondition, timeout), timeout)
-        .thenCompose(
-            result ->
-                payment.recipient().isLedgerAccount()
-                    ? ledgerOperations.waitForWithdrawal(result, deadline)
-                    : explainLinkDown(result, deadline));
+    CompletableFuture<?> checks = precondition;
+    for (Address recipient : payment.listRecipients()) {
+      checks = addZoneCheck(recipient, checks, timeout);
+    }
+    CompletableFuture<PaymentResult> first =
+        payments
+            .add(payment, terms, checks, timeout)
+            .thenCompose(
+                result ->
+                    payment.recipient().isLedgerAccount()
+                        ? ledgerOperations.waitForWithdrawal(result, deadline)
+                        : explainLinkDown(result, deadline));
+    return payment.shares() == null
+        ? first
+        : first.thenCompose(result -> splits.waitForMembers(result, deadline));
   }
 
   /** A recipient's zone may have been added since the topology was read. */
@@ -578,9 +589,11 @@ public final class AsyncWallet implements AutoCloseable {
     if (result.reason() != AbandonReason.LINK_DOWN) {
       return CompletableFuture.completedFuture(result);
     }
-    return network
-        .getSeals()
-        .checkSeal(result.payment().recipient().zone(), deadline.clamp(SealMonitor.CHECK_INTERVAL))
+    Duration timeout = deadline.clamp(SealMonitor.CHECK_INTERVAL);
+    return result.payment().listRecipients().stream()
+        .map(recipient -> network.getSeals().checkSeal(recipient.zone(), timeout))
+        .reduce((first, second) -> first.thenCombine(second, Boolean::logicalOr))
+        .orElseThrow()
         .thenApply(
             isSealed ->
                 isSealed

@@ -32,7 +32,15 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
               storePage(reader.findPayment(recipient, spelling, store.getGapStart(), timeout)),
               (sequence, page) -> Math.min(sequence, page.headSequence()));
     }
-    return searched;
+    return searched.thenApply(
+        sequence -> {
+          StateRecord first =
+              store.getIndex().findPayment(recipient, References.canonicalize(reference));
+          if (first != null && first.terms().sequence() <= sequence) {
+            store.markFirstPayment(first);
+          }
+          return sequence;
+        });
   }
 
   /** Like {@link #searchPayment}, for every refund of {@code paymentId}. */
@@ -90,6 +98,11 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
   /** Stores the current status of the state {@code sequence}. */
   CompletableFuture<Void> indexState(long sequence, Duration timeout) {
     return indexRange(sequence, sequence, timeout);
+  }
+
+  /** Stores what the server has of the {@code count} states from {@code from}, with one request. */
+  CompletableFuture<?> indexPage(long from, int count, Duration timeout) {
+    return storePage(reader.readPage(Chain.STATES, from, count, timeout));
   }
 
   /** Like {@link #indexState}, and returns true if the server knew whether the state is final. */

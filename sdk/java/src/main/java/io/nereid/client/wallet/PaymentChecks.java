@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The conditions that a payment must meet, given the wallet's history, before it is signed. */
 record PaymentChecks(WalletContext wallet, Pipeline pipeline) {
-  /** Returns the error of a payment whose reference {@code earlier} has used for another amount. */
+  /** Returns the error of a payment whose reference {@code earlier} has used for other terms. */
   @Nullable ReferenceConflictException findConflict(Payment payment, @Nullable Transfer earlier) {
-    return earlier == null || earlier.amount() == payment.amount()
-        ? null
-        : new ReferenceConflictException(payment, earlier.amount(), getAmounts());
+    if (earlier == null || payment.hasTerms(earlier)) {
+      return null;
+    }
+    return earlier.split() == null && payment.shares() == null
+        ? new ReferenceConflictException(payment, earlier.amount(), getAmounts())
+        : new ReferenceConflictException(payment, earlier, getAmounts());
   }
 
   /** Returns the error of a payment that an earlier release may have made under a damaged text. */

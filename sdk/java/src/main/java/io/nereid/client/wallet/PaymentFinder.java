@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what became of payments. It never signs or sends one. */
-record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperations ledger) {
+record PaymentFinder(
+    WalletContext wallet, PaymentQueue payments, LedgerOperations ledger, SplitTracker splits) {
   private static final Duration MAX_WATCHTOWER_WAIT = Duration.ofSeconds(5);
 
   private record ZoneAnswer(boolean isConfirmed, @Nullable Throwable failure) {}
@@ -28,7 +29,9 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
       Address recipient, String reference, Deadline deadline) {
     Payment.Key key = new Payment.Key(recipient, reference);
     StateRecord stored = findRecord(key);
-    if (stored != null && stored.status() != StateRecord.Status.PENDING) {
+    if (stored != null
+        && stored.status() != StateRecord.Status.PENDING
+        && !wallet.store().mayLackFirstPayment(stored)) {
       return describeRecord(stored, deadline);
     }
     if (stored != null && isOfOtherChannel(stored)) {
@@ -51,7 +54,10 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
                 answer.failure == null
                     ? describePayment(key, null, deadline)
                         .thenApply(
-                            lookup -> answer.isConfirmed ? lookup.withKnownFinality() : lookup)
+                            lookup ->
+                                answer.isConfirmed && lookup.split() == null
+                                    ? lookup.withKnownFinality()
+                                    : lookup)
                     : searchWatchtowers(
                         key, reference, Futures.unwrap(answer.failure), reserve, deadline));
   }
@@ -143,20 +149,29 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
     records.addAll(wallet.store().getWithdrawals().listUnresolved());
     // A stolen device can sign a transfer without a reference, which is no call's payment.
     records.removeIf(record -> record.terms().reference().isEmpty());
+    List<Transfer> unanswered =
+        Stream.concat(
+                wallet.store().getOrphans().listAll().stream().map(Submission::terms),
+                payments.getPipeline().listUnanswered().stream())
+            .toList();
     for (StateRecord record : records) {
-      Payment payment = Payment.fromTransfer(record.terms());
-      results.put(payment.toKey(), PaymentResult.ofRecord(payment, record, false));
+      Payment payment = splits.toPayment(record.terms(), unanswered);
+      StateRecord first = payment.shares() == null ? record : findRecord(payment.toKey());
+      if (first != null) {
+        results.put(
+            payment.toKey(), splits.describeStored(PaymentResult.ofRecord(payment, first, false)));
+      }
     }
-    Stream.concat(
-            wallet.store().getOrphans().listAll().stream().map(Submission::terms),
-            payments.getPipeline().listUnanswered().stream())
-        .map(Payment::fromTransfer)
-        .filter(payment -> findRecord(payment.toKey()) == null)
-        .forEach(
-            payment ->
-                results.put(
-                    payment.toKey(),
-                    PaymentResult.ofUnknown(payment, PaymentQueue.ORPHAN_MESSAGE)));
+    for (Transfer terms : unanswered) {
+      Payment payment = splits.toPayment(terms, unanswered);
+      StateRecord first = findRecord(payment.toKey());
+      if (first == null) {
+        results.put(payment.toKey(), PaymentResult.ofUnknown(payment, PaymentQueue.ORPHAN_MESSAGE));
+      } else if (terms.split() != null && payment.hasTerms(first.terms())) {
+        results.put(
+            payment.toKey(), splits.describeStored(PaymentResult.ofRecord(payment, first, false)));
+      }
+    }
     return List.copyOf(results.values());
   }
 
@@ -164,7 +179,7 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
   private CompletableFuture<Boolean> search(
       HistoryIndexer history, Payment.Key key, String reference, Duration timeout) {
     StateRecord stored = findRecord(key);
-    if (stored == null) {
+    if (stored == null || wallet.store().mayLackFirstPayment(stored)) {
       return history.searchPayment(key.recipient(), reference, timeout).thenApply(unused -> false);
     }
     return stored.status() == StateRecord.Status.PENDING && !isOfOtherChannel(stored)
@@ -176,7 +191,10 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
       Payment.Key key, @Nullable Throwable zoneFailure, Deadline deadline) {
     StateRecord record = findRecord(key);
     if (record != null) {
-      return describeRecord(record, deadline);
+      return zoneFailure != null && wallet.store().mayLackFirstPayment(record)
+          ? CompletableFuture.completedFuture(
+              PaymentLookup.ofUnknown(Futures.describeFailure(zoneFailure)))
+          : describeRecord(record, deadline);
     }
     if (wallet.findOrphan(key) != null || !payments.listOpenCalls(key).isEmpty()) {
       return CompletableFuture.completedFuture(
@@ -197,6 +215,13 @@ record PaymentFinder(WalletContext wallet, PaymentQueue payments, LedgerOperatio
   private CompletableFuture<PaymentLookup> describeRecord(StateRecord record, Deadline deadline) {
     PaymentResult result =
         PaymentResult.ofRecord(Payment.fromTransfer(record.terms()), record, true);
+    if (record.terms().split() != null) {
+      return splits
+          .readMembers(result, deadline)
+          .thenApply(
+              whole ->
+                  PaymentLookup.fromResult(whole, splits.findSplit(record.terms(), List.of())));
+    }
     CompletableFuture<PaymentResult> current =
         record.terms().isWithdrawal()
             ? ledger.checkWithdrawal(result, deadline)

@@ -125,7 +125,9 @@ final class PaymentQueue implements Pipeline.Listener {
     TrackedTransfer transfer = pipeline.findTransfer(call.key);
     RuntimeException conflict =
         checks.findConflict(call.payment, transfer == null ? null : transfer.terms());
-    if (conflict != null) {
+    if (transfer != null && needsSearch(call, transfer)) {
+      call.complete(PaymentResult.ofUnknown(call.payment, cause));
+    } else if (conflict != null) {
       failCall(call, conflict);
     } else if (transfer != null && transfer.record != null) {
       pipeline.report(call, call.createResult(transfer.record));
@@ -217,6 +219,10 @@ final class PaymentQueue implements Pipeline.Listener {
   private boolean dispatchCall(PaymentCall call) {
     if (attachToEarlierTransfer(call)) {
       return true;
+    }
+    if (pipeline.findTransfer(call.key) != null) {
+      searchGap();
+      return false;
     }
     boolean isRefreshed = isRefreshed(call);
     Transfer orphan = wallet.findOrphan(call.key);
@@ -324,9 +330,17 @@ final class PaymentQueue implements Pipeline.Listener {
             && pipeline.getSpendableTotals().computeBalance().signum() == 0);
   }
 
+  /** See {@link WalletStore#mayLackFirstPayment}. */
+  private boolean needsSearch(PaymentCall call, TrackedTransfer earlier) {
+    return earlier.record != null
+        && store.mayLackFirstPayment(earlier.record)
+        && call.searchedSequence
+            < (store.getGapEnd() > 0 ? store.getGapEnd() : earlier.getSequence() - 1);
+  }
+
   private boolean attachToEarlierTransfer(PaymentCall call) {
     TrackedTransfer earlier = pipeline.findTransfer(call.key);
-    if (earlier == null) {
+    if (earlier == null || needsSearch(call, earlier)) {
       return false;
     }
     RuntimeException conflict = checks.findConflict(call.payment, earlier.terms());

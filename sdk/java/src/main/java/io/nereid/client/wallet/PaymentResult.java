@@ -5,12 +5,14 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.evidence.Countersignature;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.evidence.StateRecord;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What became of a {@link Payment}.
+ * What became of a {@link Payment}. Of one with shares, the evidence is that of the first part, and
+ * the status is {@code PENDING} until every part is final.
  *
  * @param duplicate true if the transfer was signed for an earlier request with the same reference
  * @param reason present exactly if the status is {@code ABANDONED}
@@ -119,6 +121,19 @@ public record PaymentResult(
         newStatus, payment, duplicate, reason, message, debit, credit, transferId);
   }
 
+  /** Returns this debited split, of which a later part is not known to be final. */
+  PaymentResult withPendingPart() {
+    return new PaymentResult(
+        Status.PENDING,
+        payment,
+        duplicate,
+        null,
+        "a recipient's zone has not confirmed its part, so it may already be final",
+        debit,
+        null,
+        transferId);
+  }
+
   PaymentResult withTransferId(@Nullable Hash id) {
     return new PaymentResult(status, payment, duplicate, reason, message, debit, credit, id);
   }
@@ -135,5 +150,14 @@ public record PaymentResult(
     return debit == null || credit == null
         ? Optional.empty()
         : Optional.of(new Receipt(debit, credit));
+  }
+
+  /** Returns the receipt of a final payment with shares, which proves the debit of every part. */
+  public Optional<SplitReceipt> toSplitReceipt() {
+    return toReceipt()
+        .flatMap(
+            receipt ->
+                Optional.ofNullable(payment.toSplit(receipt.terms().reference()))
+                    .map(split -> new SplitReceipt(split, receipt)));
   }
 }

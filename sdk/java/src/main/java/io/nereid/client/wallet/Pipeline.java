@@ -1,5 +1,6 @@
 package io.nereid.client.wallet;
 
+import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.store.WalletStore;
@@ -15,6 +16,8 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Cancellation;
+import io.nereid.protocol.channel.Split;
+import io.nereid.protocol.channel.SplitMember;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
@@ -201,7 +204,7 @@ final class Pipeline {
     }
   }
 
-  /** Signs the next transfer for {@code call}. Store, then send. */
+  /** Signs the next transfer for {@code call}, or all members of its split. Store, then send. */
   void sign(PaymentCall call) {
     Payment payment = call.payment;
     StateOpening opening =
@@ -225,7 +228,14 @@ final class Pipeline {
     if (terms.sequence() == 1) {
       store.getZoneSearch().markFirstTransferSigned();
     }
-    append(call, new TrackedTransfer(signer.signTransfer(terms, opening)));
+    Split split = payment.toSplit(terms.reference());
+    List<Submission> submissions =
+        split == null
+            ? List.of(signer.signTransfer(terms, opening))
+            : signer.signSplit(split, terms, getSpendableTotals(), network.getLoop().getRandom());
+    for (Submission submission : submissions) {
+      append(call, new TrackedTransfer(submission));
+    }
   }
 
   /**
@@ -241,10 +251,35 @@ final class Pipeline {
                 terms ->
                     terms.priorStateHash().equals(lastHash)
                         && terms.expiresAt() <= call.terms.maxExpiry()
-                        && terms.amount() == call.payment.amount()
-                        && Payment.fromTransfer(terms).toKey().equals(call.key));
+                        && Payment.fromTransfer(terms).toKey().equals(call.key)
+                        && call.payment.hasTerms(terms));
     orphan.ifPresent(submission -> append(call, TrackedTransfer.fromOrphan(submission)));
+    // A split's members become orphans together, and leave together unless the zone signs them.
+    for (int index = 1;
+        orphan.isPresent() && index < call.payment.listRecipients().size();
+        index++) {
+      Hash priorHash = getLastStateHash();
+      append(
+          call,
+          TrackedTransfer.fromOrphan(
+              store
+                  .getOrphans()
+                  .take(terms -> terms.priorStateHash().equals(priorHash))
+                  .orElseThrow()));
+    }
     return orphan.isPresent();
+  }
+
+  /**
+   * Completes once the zone has answered each later member in flight from {@code from} to {@code
+   * to}.
+   */
+  CompletableFuture<Void> waitForMembers(long from, long to) {
+    return Futures.joinAll(
+        unconfirmed.subMap(from, true, to, true).values().stream()
+            .map(transfer -> transfer.answer)
+            .filter(Objects::nonNull)
+            .toList());
   }
 
   /**
@@ -314,14 +349,17 @@ final class Pipeline {
         : unconfirmed.lastEntry().getValue().terms().nextStateHash();
   }
 
+  /** A call waits only for its split's first member, which decides the debit of all. */
   private void append(PaymentCall call, TrackedTransfer transfer) {
 
     store.appendSignedTransfer(transfer.submission);
     unconfirmed.put(transfer.getSequence(), transfer);
     trackedByKey.put(transfer.key, transfer);
-    transfer.calls.add(call);
-    call.transfer = transfer;
-    call.transferIds.add(transfer.submission.transfer().id());
+    if (!transfer.isLaterMember()) {
+      transfer.calls.add(call);
+      call.transfer = transfer;
+      call.transferIds.add(transfer.submission.transfer().id());
+    }
     store.commit(
         () -> {
           if (isUnconfirmed(transfer)) {
@@ -399,10 +437,23 @@ final class Pipeline {
       transfer.abandonReason = AbandonReason.CONFLICT;
     } else if (outcome instanceof Outcome.Failed) {
       transfer.abandonReason = AbandonReason.REJECTED;
+      rejectFirstMember(transfer);
     } else {
       throw new AssertionError("no handler for " + outcome.getClass());
     }
     advance();
+  }
+
+  /** Without {@code rejected}, the zone would answer its split's first member with errors alone. */
+  private void rejectFirstMember(TrackedTransfer rejected) {
+    SplitMember member = rejected.terms().split();
+    TrackedTransfer first =
+        member == null || !isUnconfirmed(rejected)
+            ? null
+            : unconfirmed.get(rejected.getSequence() - member.index());
+    if (first != null && first.abandonReason == null) {
+      first.abandonReason = AbandonReason.REJECTED;
+    }
   }
 
   /**
@@ -427,10 +478,14 @@ final class Pipeline {
         new StateRecord(new StateEvidence(debit, transfer.submission.opening()), status, credit);
     transfer.record = record;
     store.putState(record);
+    store.markFirstPayment(record);
     store.commit(() -> {});
     if (transfer.isSettled()) {
       reportRecord(transfer);
+    } else if (transfer.calls.isEmpty()) {
+      transfer.stopSending();
     }
+    transfer.completeAnswer();
   }
 
   /** Applies the known outcomes in sequence order. */
@@ -487,7 +542,7 @@ final class Pipeline {
     List<Submission> orphaned = new ArrayList<>();
     boolean isLive = mayBeSigned;
     for (TrackedTransfer transfer : removed) {
-      isLive &= transfer.mayBeSent();
+      isLive &= transfer.mayBeSent() || transfer.isLaterMember();
       if (isLive) {
         orphaned.add(transfer.submission);
       } else {
@@ -505,6 +560,7 @@ final class Pipeline {
     store.commit(() -> {});
     window = Math.max(1, window / 2);
     listener.onRetry(retries);
+    removed.forEach(TrackedTransfer::completeAnswer);
   }
 
   private void reportRecord(TrackedTransfer transfer) {

@@ -2,10 +2,12 @@ package io.nereid.client.wallet;
 
 import io.nereid.client.submit.Submitter;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.channel.SplitMember;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.evidence.StateRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A signed transfer that is not in the confirmed chain yet, or that is pending and has callers. */
@@ -23,11 +25,16 @@ final class TrackedTransfer {
   /** Why the zone never signs it. It takes effect once the earlier transfers are confirmed. */
   @Nullable AbandonReason abandonReason;
 
+  /** Of a split's later member: completes once it has a record, or has left the pipeline. */
+  final @Nullable CompletableFuture<Void> answer;
+
   private boolean wasOrphan;
 
   TrackedTransfer(Submission submission) {
     this.submission = submission;
     this.key = new Payment.Key(submission.terms().recipient(), submission.terms().reference());
+    SplitMember member = submission.terms().split();
+    this.answer = member == null || member.index() == 0 ? null : new CompletableFuture<>();
   }
 
   static TrackedTransfer fromOrphan(Submission submission) {
@@ -55,6 +62,16 @@ final class TrackedTransfer {
   void stopSending() {
     if (handle != null) {
       handle.cancel();
+    }
+  }
+
+  boolean isLaterMember() {
+    return answer != null;
+  }
+
+  void completeAnswer() {
+    if (answer != null) {
+      answer.complete(null);
     }
   }
 

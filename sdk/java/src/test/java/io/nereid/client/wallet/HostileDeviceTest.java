@@ -19,7 +19,6 @@ import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner's wallet after a stolen device has signed transfers that no wallet would. */
 class HostileDeviceTest {
@@ -43,15 +42,52 @@ class HostileDeviceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-device-repeats-reference.md",
-      withExceptions = AssertionError.class)
   void restoredWalletFindsThePaymentBeforeALaterTransferWithItsReference() {
     PaymentResult rent = alice.pay(shop, 500, "rent");
     payAsThief(shop.getAddress(), 1, "rent");
     TestWallet restored = alice.restoreFromKey();
 
     assertThat(restored.getPayment(shop, "rent").debit()).isEqualTo(rent.debit());
+  }
+
+  @Test
+  void repeatSearchesBeforeItTrustsAStoredTransferOfADevice() {
+    PaymentResult rent = alice.pay(shop, 500, "rent");
+    payAsThief(shop.getAddress(), 1, "rent");
+    TestWallet restored = alice.restoreFromKey();
+    restored.getBalance();
+
+    assertThat(restored.pay(shop, 500, "rent").debit()).isEqualTo(rent.debit());
+  }
+
+  @Test
+  void storedTransferOfADeviceIsUnknownWhileNoServerCanSearch() {
+    alice.pay(shop, 500, "rent");
+    payAsThief(shop.getAddress(), 1, "rent");
+    TestWallet restored = alice.restoreFromKey();
+    restored.getBalance();
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .partition(
+            List.of(restored.getHost()),
+            cluster.getSimulation().listHosts().stream()
+                .filter(it -> it != restored.getHost())
+                .toList());
+
+    assertThat(restored.pay(shop, 500, "rent").status()).isEqualTo(Status.UNKNOWN);
+    assertThat(restored.getPayment(shop, "rent").status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void deviceRepeatsItsOwnPaymentWithoutARequest() {
+    alice.joinAll(alice.startPayments(shop, "earlier-", 30));
+    PaymentResult tea = phone.pay(shop, 5, "tea");
+
+    assertThat(
+            phone.recordRequests(
+                () -> assertThat(phone.pay(shop, 5, "tea").debit()).isEqualTo(tea.debit())))
+        .isEmpty();
   }
 
   @Test

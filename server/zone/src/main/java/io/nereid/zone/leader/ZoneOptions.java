@@ -30,6 +30,9 @@ public record ZoneOptions(
   /** A channel takes up to 370 bytes, and 950 while snapshots share or replace its row. */
   private static final long HEAP_BYTES_PER_CHANNEL = 1_024;
 
+  /** A grant takes about 330 bytes, and a channel's policy less. */
+  private static final long HEAP_BYTES_PER_GRANT = 330;
+
   public ZoneOptions {
     Ranges.requirePositive("entries_per_upload", entriesPerUpload);
     Ranges.require("max_channels", maxChannels, 1, 100_000_000);
@@ -56,6 +59,11 @@ public record ZoneOptions(
   /** Returns the smallest heap limit that is safe with {@code maxChannels}. */
   public long computeRequiredHeapBytes() {
     return getChannelCeiling() * HEAP_BYTES_PER_CHANNEL;
+  }
+
+  /** Returns the further heap for {@code maxGrants}, and two grants of every channel. */
+  public long computeGrantHeapBytes() {
+    return (2L * getChannelCeiling() + maxGrants) * HEAP_BYTES_PER_GRANT;
   }
 
   /** Bounds the channels that the transfers in flight from all peers open beyond the limit. */

@@ -1,5 +1,6 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
 import io.nereid.client.rpc.FeedCursor;
 import io.nereid.client.rpc.Futures;
@@ -24,6 +25,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.grant.DeviceAuthorization;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
@@ -55,7 +57,7 @@ final class GrantWorkload {
 
   private enum Step {
     ADD_DEVICE,
-    /** Two devices' wallets pay one reference. */
+    /** Two devices' wallets pay one reference, with or without shares. */
     WALLET_PAYMENT,
     /** A pipeline of payments at the limit, which together exceed the period's. */
     BURST,
@@ -197,11 +199,16 @@ final class GrantWorkload {
 
   private void payFromWallets() {
     Device first = devices.getLast();
+    Address payee = context.drawElement(recipients);
+    long amount = context.getRandom().nextLong(first.terms().limits().paymentLimit()) + 1;
+    List<Split.Part> shares =
+        Stream.generate(() -> context.drawElement(recipients))
+            .limit(amount > 3 ? context.getRandom().nextInt(4) : 0)
+            .filter(recipient -> !recipient.equals(payee))
+            .map(recipient -> new Split.Part(recipient, amount / 4))
+            .toList();
     Payment payment =
-        new Payment(
-            context.drawElement(recipients),
-            context.getRandom().nextLong(first.terms().limits().paymentLimit()) + 1,
-            "device/" + ++referenceCount);
+        new Payment(payee, amount, "device/" + ++referenceCount, shares.isEmpty() ? null : shares);
     for (Device device : List.of(first, context.drawElement(devices))) {
       observe(device.wallet.pay(payment, TIMEOUT), this::checkPaidOnce);
     }
@@ -219,6 +226,27 @@ final class GrantWorkload {
           "PaidOnce",
           "two devices paid " + result.payment());
     }
+    result
+        .toSplitReceipt()
+        .ifPresent(proof -> checkFinalParts(proof.split(), proof.receipt().terms().sequence()));
+  }
+
+  /** A wallet has reported the split as final, so the zone must show no part as pending. */
+  private void checkFinalParts(Split split, long firstSequence) {
+    observe(
+        network
+            .createReader(owner)
+            .readPage(Chain.STATES, firstSequence, split.parts().size(), TIMEOUT),
+        page -> {
+          for (StateRecord record : page.records()) {
+            require(
+                split.hasMember(record.terms())
+                    && (record.status() != StateRecord.Status.PENDING || page.isFinalityUnknown()),
+                "FinalSplit",
+                "the final " + split + " has the part " + record);
+          }
+          context.coverage().increment("grant.final_splits");
+        });
   }
 
   private void submitBurst(Device device) {

@@ -41,6 +41,7 @@ class SimulationTest {
             "claim.closing",
             "claim.payments",
             "grant.feed_blocks",
+            "grant.final_splits",
             "grant.freezes",
             "grant.payment.final",
             "grant.refused.channel_frozen",
