@@ -6,6 +6,7 @@ import io.nereid.testkit.load.AccountTable;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.TraceReader;
 import io.nereid.testkit.load.TraceWorkload;
+import io.nereid.testkit.load.TrafficPattern;
 import io.nereid.testkit.load.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -87,6 +88,14 @@ public final class WorkloadOptions {
               + " generating payments.")
   private @Nullable Path traceFile;
 
+  @Option(
+      names = "--pattern",
+      paramLabel = "NAME",
+      description =
+          "Make the generated payments uneven, and replay them like a --trace:"
+              + " ${COMPLETION-CANDIDATES}.")
+  private @Nullable TrafficPattern pattern;
+
   public long getSeed() {
     return seed;
   }
@@ -100,7 +109,7 @@ public final class WorkloadOptions {
   }
 
   public boolean isTrace() {
-    return traceFile != null;
+    return traceFile != null || pattern != null;
   }
 
   /** Returns the zone count of a new cluster. */
@@ -113,22 +122,27 @@ public final class WorkloadOptions {
     if (zones != null && zones != zoneCount) {
       throw new CommandException("--zones is " + zones + ", but the cluster has " + zoneCount);
     }
-    if (traceFile == null) {
-      return new GeneratedWorkload(
-          zoneCount,
-          shopperCount,
-          merchantCount,
-          rate,
-          hotRate,
-          hotSendRate,
-          skew,
-          toDuration("--warmup-seconds", warmupSeconds, 0),
-          toDuration("--seconds", seconds, 0.001),
-          seed);
-    }
-    if (warmupSeconds != 0) {
+    if (isTrace() && warmupSeconds != 0) {
       throw new CommandException(
           "--warmup-seconds is " + warmupSeconds + ", but a --trace has no warm-up");
+    }
+    if (traceFile == null) {
+      GeneratedWorkload generated =
+          new GeneratedWorkload(
+              zoneCount,
+              shopperCount,
+              merchantCount,
+              rate,
+              hotRate,
+              hotSendRate,
+              skew,
+              toDuration("--warmup-seconds", warmupSeconds, 0),
+              toDuration("--seconds", seconds, 0.001),
+              seed);
+      return pattern == null ? generated : pattern.applyTo(generated);
+    }
+    if (pattern != null) {
+      throw new CommandException("--pattern excludes --trace");
     }
     Ranges.require("shoppers", shopperCount, 0, AccountTable.MAX_ACCOUNTS);
     Ranges.require("merchants", merchantCount, 0, (long) AccountTable.MAX_ACCOUNTS - shopperCount);
