@@ -47,8 +47,15 @@ class RaftLogTest extends RunningGroupFixture {
   @Test
   void sendsOneMessageAndOneAckForEachEntryAndFollower() {
     List<Message> messages = recordMessages(Message.class);
+    Duration startTime = simulation.getElapsedTime();
     group.waitForCommands(100);
-    messages.removeIf(it -> it instanceof Message.Status || it instanceof Message.Heartbeat);
+    messages.removeIf(Message.Status.class::isInstance);
+    // Each of the six directions has a heartbeat every 200 ms, whatever the number of entries.
+    long periodCount = Math.ceilDiv(simulation.getElapsedTime().minus(startTime).toNanos(), 200_000_000L);
+    assertThat(messages)
+        .filteredOn(Message.Heartbeat.class::isInstance)
+        .hasSizeLessThanOrEqualTo(6 * (int) periodCount);
+    messages.removeIf(Message.Heartbeat.class::isInstance);
     assertThat(messages.size()).isBetween(396, 404);
   }
 

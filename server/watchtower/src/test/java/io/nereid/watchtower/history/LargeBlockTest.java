@@ -2,6 +2,8 @@ package io.nereid.watchtower.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.watchtower.block.BlockOutline;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Entry;
@@ -140,6 +142,31 @@ class LargeBlockTest {
 
     assertPagesMatch();
     assertThat(countUnoutlinedReads()).isPositive();
+  }
+
+  /** The outline holds the only copy of the entries' offsets, so its group is lost with it. */
+  @ParameterizedTest
+  @CsvSource({"400, 0", "3000, 5"})
+  void withoutPeersACorruptGroupFailsOnlyItsOwnEntries(int outlineOffset, int corruptGroup) {
+    releaseBlocks(zone);
+    fixture.watchtowers.subList(1, 3).forEach(Host::crash);
+    byte[] record =
+        DecodedBlock.decode(BlockReleaser.encodeBlock(zone.getBlock(1))).record().array();
+    corruptLog(0, FIRST_RECORD_OFFSET + BlockRecord.getOutlineOffset(record) + outlineOffset);
+
+    List<Integer> failedIndices = new ArrayList<>();
+    for (StateRecord expected : expectedStates) {
+      PageQuery query = PageQuery.ofSingle(expected.terms().sender(), expected.terms().sequence());
+      fixture
+          .read(0, 0, history -> history.readStates(query).states())
+          .ifPresentOrElse(
+              actual -> assertThat(actual).containsExactly(expected),
+              () -> failedIndices.add(expected.state().debit().inclusion().index()));
+    }
+    // The read of a debit in the next group's first slice reaches back into this group.
+    int firstIndex = corruptGroup * BlockOutline.GROUP_SIZE;
+    int endIndex = firstIndex + BlockOutline.GROUP_SIZE + BlockOutline.SLICE_SIZE;
+    assertThat(failedIndices).isNotEmpty().allMatch(it -> it >= firstIndex && it < endIndex);
   }
 
   @Test
