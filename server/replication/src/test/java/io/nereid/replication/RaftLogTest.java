@@ -51,7 +51,8 @@ class RaftLogTest extends RunningGroupFixture {
     group.waitForCommands(100);
     messages.removeIf(Message.Status.class::isInstance);
     // Each of the six directions has a heartbeat every 200 ms, whatever the number of entries.
-    long periodCount = Math.ceilDiv(simulation.getElapsedTime().minus(startTime).toNanos(), 200_000_000L);
+    long periodCount =
+        Math.ceilDiv(simulation.getElapsedTime().minus(startTime).toNanos(), 200_000_000L);
     assertThat(messages)
         .filteredOn(Message.Heartbeat.class::isInstance)
         .hasSizeLessThanOrEqualTo(6 * (int) periodCount);

@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Submission;
+import io.nereid.protocol.block.SignedHeader;
+import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Simulation;
 import io.nereid.zone.leader.LinkUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The updates between two groups of four zones. */
 class GroupLinksTest {
@@ -76,6 +83,41 @@ class GroupLinksTest {
     assertThat(payer.submit(payer.sign(accounts.get(6), 1))).isInstanceOf(Outcome.Final.class);
     assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofMillis(750));
     assertThat(updates).filteredOn(LinkUpdate::isComplete).hasSize(1);
+  }
+
+  /** The second segment can enter the next round while the first one is verified. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 120})
+  void linkRecoversFromConsecutiveInvalidSegments(int gapMicros) {
+    AtomicBoolean isDropping = new AtomicBoolean(true);
+    simulation
+        .getNetwork()
+        .dropMessages(message -> isDropping.get() && message.decode(LinkUpdate.TOPIC).isPresent());
+    Account payer = accounts.getFirst();
+    Account payee = accounts.get(4);
+    for (int count = 0; count < 2; count++) {
+      var _ = payer.sendBatch(firstLeader, payer.signPipeline(Collections.nCopies(40, payee), 1));
+      simulation.runFor(Duration.ofMillis(30));
+    }
+    List<LinkUpdate> dropped = updates.stream().filter(LinkUpdate::hasSegments).toList();
+    assertThat(dropped).hasSize(2);
+    isDropping.set(false);
+
+    for (LinkUpdate update : dropped) {
+      SignedHeader block = Objects.requireNonNull(update.zones().getLast().block());
+      SignedHeader forged = block.header().sign(payer.key);
+      DebitSegment segment =
+          Objects.requireNonNull(update.listLinks().getFirst().debits()).toSegment(forged);
+      simulation
+          .getHost(firstLeader)
+          .getEnvironment()
+          .network()
+          .send(secondLeader, LinkUpdate.TOPIC, BlockForger.createLinkUpdate(0, 4, segment));
+      simulation.runFor(Duration.ofNanos(gapMicros * 1_000L));
+    }
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(payee.readBalance()).isEqualTo(10_080);
   }
 
   @Test

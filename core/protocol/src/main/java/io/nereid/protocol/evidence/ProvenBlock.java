@@ -20,9 +20,18 @@ import org.jspecify.annotations.Nullable;
 public final class ProvenBlock extends ProvenEntries {
   private final SignedBlock block;
   private final MerkleTree tree;
+  private final List<Hash> creditHashes;
 
   /** Wraps {@code block}, whose entries have the Merkle tree {@code tree}. */
   public ProvenBlock(SignedBlock block, MerkleTree tree) {
+    this(block, tree, List.of());
+  }
+
+  /**
+   * {@code creditHashes} is empty, or has the hash of each {@link Entry.Credit}'s state at that
+   * entry's index, which saves computing it again.
+   */
+  public ProvenBlock(SignedBlock block, MerkleTree tree, List<Hash> creditHashes) {
     BlockHeader header = block.header();
     if (block.entries().size() != header.entryCount()
         || !tree.getRoot().equals(header.entriesRoot())) {
@@ -35,6 +44,7 @@ public final class ProvenBlock extends ProvenEntries {
     }
     this.block = block;
     this.tree = tree;
+    this.creditHashes = creditHashes;
   }
 
   /** Hashes the entries and checks them against the header. The signature is not checked. */
@@ -64,6 +74,11 @@ public final class ProvenBlock extends ProvenEntries {
   @Override
   public Inclusion getInclusion(int index) {
     return new Inclusion(block.signedHeader(), index, tree.getPath(index));
+  }
+
+  @Override
+  protected Hash getCreditStateHash(int index) {
+    return creditHashes.isEmpty() ? super.getCreditStateHash(index) : creditHashes.get(index);
   }
 
   @Override
@@ -113,8 +128,7 @@ public final class ProvenBlock extends ProvenEntries {
               for (int index : indices) {
                 Entry.Credit credit = (Entry.Credit) getEntry(index);
                 items.add(
-                    new CreditSegment.Item(
-                        credit.transfer().id(), credit.toCreditState().computeHash()));
+                    new CreditSegment.Item(credit.transfer().id(), getCreditStateHash(index)));
               }
               long first = ((Entry.Credit) getEntry(indices.get(0))).linkSequence();
               segments.put(

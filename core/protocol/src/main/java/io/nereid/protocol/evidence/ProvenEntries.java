@@ -38,6 +38,11 @@ public abstract class ProvenEntries {
   /** Returns the index of the last {@link Entry.Arrival} before {@code creditIndex}. */
   protected abstract int findArrivalIndex(int creditIndex);
 
+  /** Returns the hash of the state that the {@link Entry.Credit} at {@code index} leads to. */
+  protected Hash getCreditStateHash(int index) {
+    return ((Entry.Credit) getEntry(index)).toCreditState().computeHash();
+  }
+
   /** Returns the evidence of the {@link Entry.Debit} at {@code index}. */
   public StateEvidence getStateEvidence(int index) {
     Entry.Debit debit = (Entry.Debit) getEntry(index);
@@ -59,9 +64,8 @@ public abstract class ProvenEntries {
           terms.isWithdrawal() ? StateRecord.Status.WITHDRAWAL : StateRecord.Status.PENDING,
           null);
     }
-    Hash creditStateHash = ((Entry.Credit) getEntry(index + 1)).toCreditState().computeHash();
     return StateRecord.ofFinal(
-        state, new Countersignature(creditStateHash, getInclusion(index + 1)));
+        state, new Countersignature(getCreditStateHash(index + 1), getInclusion(index + 1)));
   }
 
   /** Returns the {@link Entry.Credit} or {@link Entry.LedgerCredit} at {@code index}. */

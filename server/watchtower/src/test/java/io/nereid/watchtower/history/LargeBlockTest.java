@@ -2,8 +2,6 @@ package io.nereid.watchtower.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nereid.watchtower.block.BlockOutline;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.nereid.peer.api.PageQuery;
 import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.block.Entry;
@@ -16,6 +14,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries.PeerBlocks;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.simulator.Host;
+import io.nereid.watchtower.block.BlockOutline;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads through a block's outline must equal the evidence of the whole block. */
@@ -163,7 +163,7 @@ class LargeBlockTest {
               actual -> assertThat(actual).containsExactly(expected),
               () -> failedIndices.add(expected.state().debit().inclusion().index()));
     }
-    // The read of a debit in the next group's first slice reaches back into this group.
+    // A debit in the next group's first slice may fail too.
     int firstIndex = corruptGroup * BlockOutline.GROUP_SIZE;
     int endIndex = firstIndex + BlockOutline.GROUP_SIZE + BlockOutline.SLICE_SIZE;
     assertThat(failedIndices).isNotEmpty().allMatch(it -> it >= firstIndex && it < endIndex);

@@ -223,9 +223,10 @@ final class Admission {
     }
   }
 
-  /** Returns those of {@code verified}, and of the held requests, that the next batch may hold. */
-  List<Request> admit(List<Request> verified, long batchTime, int maxCount) {
-
+  /** Returns the valid requests of {@code round}, and the held ones, that its batch may hold. */
+  List<Request> admit(Round round, long batchTime, int maxCount) {
+    List<Request> verified = round.requests;
+    state.prefetchChannels(verified.stream().map(it -> it.terms().sender().key()).toList());
     refusalShares.removeExpired(batchTime);
     List<Request> admitted = new ArrayList<>(verified.size());
     admittedSignatureCount = 0;
@@ -244,7 +245,7 @@ final class Admission {
         }
       }
     }
-    verifyingCount = 0;
+    verifyingCount -= round.countTakenRequests();
     loggedCount += admitted.size();
     return admitted;
   }
@@ -423,13 +424,6 @@ final class Admission {
     }
     if (!Ed25519.isWellFormedPublicKey(recipient.key().toBytes())) {
       return createKeyError(recipient);
-    }
-    if (!terms.isOpenedBy(submission.opening())) {
-      return ApiError.of(
-          ErrorCode.MALFORMED,
-          "next_state_hash "
-              + terms.nextStateHash()
-              + " is not the hash of the terms and the opening");
     }
     return terms.findExtension() == null
         ? null

@@ -121,7 +121,6 @@ public final class GrantOrders {
     return !urgent.isEmpty() || !others.isEmpty() || !checkedDevices.isEmpty();
   }
 
-  /** It may run several times in a round. */
   void startRound(Verifier verifier) {
     while (!others.isEmpty() && roundChecks.size() < MAX_PER_ROUND) {
       Request request = others.remove();

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the rounds of one term for all of a group's zones: collect, verify, propose as one entry.
- * Inputs are verified while their round is still open, and while earlier rounds commit and are
- * stored. Owned by the event loop.
+ * Inputs are verified while their round is still open, and while earlier rounds are verified,
+ * commit and are stored. Owned by the event loop.
  *
  * <p>A round starts once there is input and the last one is 1.5 commit latencies old, within
  * bounds, or a zone has a full batch. That is the whole pacing rule: where commits are slow, fewer
@@ -23,7 +23,7 @@ final class GroupSequencer {
     IDLE,
     /** The round's end is scheduled, and it takes inputs. */
     OPEN,
-    /** It waits for its last signatures. */
+    /** It waits for its last signatures, and the next round takes transfers. */
     CLOSED
   }
 
@@ -94,9 +94,8 @@ final class GroupSequencer {
    */
   void wake(Sequencer zone) {
     if (isCollectionScheduled
-        || phase == Phase.CLOSED
         || uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS
-        || !zone.isReady()) {
+        || !needsCollection(zone)) {
       return;
     }
     // In a later task, which takes all the inputs that were read together.
@@ -104,20 +103,25 @@ final class GroupSequencer {
     loop.execute(this::collectInputs);
   }
 
+  /** Any other input may still leave with the closed round. */
+  private boolean needsCollection(Sequencer zone) {
+    return phase == Phase.CLOSED ? zone.hasTransfers() : zone.isReady();
+  }
+
   private void collectInputs() {
     isCollectionScheduled = false;
-    if (phase == Phase.CLOSED || uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS) {
+    if (uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS) {
       return;
     }
     long delayNanos = nextStartNanos - loop.nanoTime();
     boolean isDue = delayNanos <= 0;
     for (Sequencer zone : zones) {
-      if (zone.isReady()) {
+      if (needsCollection(zone)) {
         zone.collectInputs(verifier);
         isDue |= zone.hasFullBatch();
       }
     }
-    if (isDue) {
+    if (isDue && phase != Phase.CLOSED) {
       closeRound();
       return;
     }

@@ -59,6 +59,8 @@ final class Link implements FairQueue.Route {
 
   private long markedNanos;
   private long lastCreditNanos;
+  private int arrivalRejectionCount;
+  private int confirmationRejectionCount;
 
   Link(
       ZoneContext context,
@@ -254,7 +256,16 @@ final class Link implements FairQueue.Route {
     return confirmations.poll();
   }
 
+  int getArrivalRejectionCount() {
+    return arrivalRejectionCount;
+  }
+
+  int getConfirmationRejectionCount() {
+    return confirmationRejectionCount;
+  }
+
   void rejectArrival(DebitSegment segment) {
+    arrivalRejectionCount++;
     LOG.warn(
         "Debits {} to {} from zone {} failed verification",
         segment.firstLinkSequence(),
@@ -264,7 +275,13 @@ final class Link implements FairQueue.Route {
     peerZone.getGroup().requestComplete();
   }
 
+  /** {@code segment} is one from {@link #pollConfirmation}. */
   void rejectConfirmation(CreditSegment segment) {
+    confirmationRejectionCount++;
+    rewindCredits(segment);
+  }
+
+  private void rewindCredits(CreditSegment segment) {
     LOG.warn(
         "Credits {} to {} of zone {} failed verification",
         segment.firstLinkSequence(),
@@ -286,7 +303,7 @@ final class Link implements FairQueue.Route {
         }
         tree = segment.rebuildTree();
       } catch (VerificationException e) {
-        rejectConfirmation(segment);
+        rewindCredits(segment);
         return;
       }
       credits.advance();

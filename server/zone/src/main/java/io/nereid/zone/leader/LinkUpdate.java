@@ -79,7 +79,7 @@ public record LinkUpdate(
       return new Debits(segment.proof(), segment.firstLinkSequence(), segment.transfers());
     }
 
-    DebitSegment toSegment(SignedHeader block) {
+    public DebitSegment toSegment(SignedHeader block) {
       return new DebitSegment(block, proof, firstLinkSequence, transfers);
     }
   }

@@ -2,16 +2,16 @@ package io.nereid.zone.leader;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
+import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.KeyRegistry;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The inputs of one zone's batch, while the {@link Verifier} checks their signatures and proofs.
@@ -31,11 +31,7 @@ final class Round {
   /** For each input, what passes it on or reports its failure. */
   private final List<Runnable> completions = new ArrayList<>();
 
-  /** After a segment fails, the rest of its link's segments no longer continue the link. */
-  private final Set<Integer> brokenArrivalLinks = new HashSet<>();
-
-  private final Set<Integer> brokenConfirmationLinks = new HashSet<>();
-
+  private int takenRequestCount;
   private int requestCount;
   private int arrivedCount;
   private int confirmedCount;
@@ -51,6 +47,11 @@ final class Round {
     return requestCount < Sequencer.MAX_SUBMISSIONS;
   }
 
+  /** Includes those that fail. */
+  int countTakenRequests() {
+    return takenRequestCount;
+  }
+
   boolean hasArrivalCapacity() {
     return arrivedCount < MAX_SEGMENT_TRANSFERS && segmentBytes < SegmentSizes.BATCH_BYTES;
   }
@@ -63,7 +64,10 @@ final class Round {
     // A grant is no larger than a transfer, so this count also bounds the batch's size.
     int signatureCount = request.submission.transfer().countSignatures();
     requestCount += signatureCount;
-    Verifier.Check check = verifier.addCheck(signatureCount, request.submission.transfer()::addTo);
+    takenRequestCount++;
+    Submission submission = request.submission;
+    Verifier.Check check =
+        verifier.addCheck(signatureCount, batch -> collectSubmission(submission, batch));
     Verifier.Check recipient = verifier.addKeyCheck(request.terms().recipient().key());
     completions.add(
         () -> {
@@ -71,13 +75,7 @@ final class Round {
             request.isRecipientValid = recipient.isValid();
             requests.add(request);
           } else {
-            request.fail(
-                ApiError.of(
-                    ErrorCode.BAD_SIGNATURE,
-                    "transfer.signature is not a signature of "
-                        + request.terms().sender()
-                        + (request.terms().grantId() == null ? "" : ", through transfer.grants,")
-                        + " on transfer.terms"));
+            request.fail(createError(submission));
           }
         });
   }
@@ -89,12 +87,17 @@ final class Round {
     Verifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
     Verifier.Check body =
         verifier.addCheck(segment.transfers().size(), batch -> collectDebits(peer, segment, batch));
+    int rejectionCount = link.getArrivalRejectionCount();
     completions.add(
         () -> {
-          if (!(header.isValid() && body.isValid()) && brokenArrivalLinks.add(peer)) {
-            link.rejectArrival(segment);
-          } else if (!brokenArrivalLinks.contains(peer)) {
+          // After a segment fails, the ones that were taken behind it no longer continue the link.
+          if (link.getArrivalRejectionCount() != rejectionCount) {
+            return;
+          }
+          if (header.isValid() && body.isValid()) {
             arrivals.add(segment);
+          } else {
+            link.rejectArrival(segment);
           }
         });
   }
@@ -107,12 +110,16 @@ final class Round {
     Verifier.Check body =
         verifier.addCheck(
             0, _ -> SegmentSizes.requireAcceptable(SegmentSizes.estimateBytes(segment)));
+    int rejectionCount = link.getConfirmationRejectionCount();
     completions.add(
         () -> {
-          if (!(header.isValid() && body.isValid()) && brokenConfirmationLinks.add(peer)) {
-            link.rejectConfirmation(segment);
-          } else if (!brokenConfirmationLinks.contains(peer)) {
+          if (link.getConfirmationRejectionCount() != rejectionCount) {
+            return;
+          }
+          if (header.isValid() && body.isValid()) {
             confirmations.add(segment);
+          } else {
+            link.rejectConfirmation(segment);
           }
         });
   }
@@ -120,6 +127,31 @@ final class Round {
   /** After the verification, fills the three lists with the valid inputs, in order. */
   void collectResults() {
     completions.forEach(Runnable::run);
+  }
+
+  private static void collectSubmission(Submission submission, SignatureBatch batch) {
+    if (!submission.terms().isOpenedBy(submission.opening())) {
+      throw new VerificationException("the opening does not match next_state_hash");
+    }
+    submission.transfer().addTo(batch);
+  }
+
+  /** Returns why {@link #collectSubmission} or the signatures have failed. */
+  private static ApiError createError(Submission submission) {
+    Transfer terms = submission.terms();
+    if (!terms.isOpenedBy(submission.opening())) {
+      return ApiError.of(
+          ErrorCode.MALFORMED,
+          "next_state_hash "
+              + terms.nextStateHash()
+              + " is not the hash of the terms and the opening");
+    }
+    return ApiError.of(
+        ErrorCode.BAD_SIGNATURE,
+        "transfer.signature is not a signature of "
+            + terms.sender()
+            + (terms.grantId() == null ? "" : ", through transfer.grants,")
+            + " on transfer.terms");
   }
 
   private void collectDebits(int peer, DebitSegment segment, SignatureBatch batch) {

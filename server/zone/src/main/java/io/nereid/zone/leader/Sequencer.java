@@ -44,8 +44,11 @@ final class Sequencer {
   private final GroupSequencer group;
   private final Deque<Proposal> uncommitted = new ArrayDeque<>();
 
-  /** Null between rounds, and in the round of the first batch. */
+  /** The round that takes inputs, if any. */
   private @Nullable Round round;
+
+  /** The round that awaits its last signatures. Null in the round of the first batch. */
+  private @Nullable Round closedRound;
 
   private boolean isFirstBatchProposed;
   private long lastStartNanos;
@@ -125,11 +128,16 @@ final class Sequencer {
                 && links.hasConfirmations()));
   }
 
+  /** Returns whether transfers wait, and may enter a round. */
+  boolean hasTransfers() {
+    return (admission.getQueueLength() > 0 || links.hasArrivals()) && isReady();
+  }
+
   boolean hasFullBatch() {
     return round != null && !round.hasRequestCapacity();
   }
 
-  /** Adds the waiting inputs to the next round, and their signatures to {@code verifier}. */
+  /** Adds the waiting transfers to the next round, and their signatures to {@code verifier}. */
   void collectInputs(Verifier verifier) {
     if (isAwaitingFirstRelease()) {
       return;
@@ -139,19 +147,23 @@ final class Sequencer {
     }
     links.takeSegments(round);
     admission.takeRequests(round);
-    revocations.startRound(verifier);
-    orders.startRound(verifier);
   }
 
   /** Takes the round's last inputs. */
   void closeRound(Verifier verifier) {
     lastStartNanos = loop.nanoTime();
     collectInputs(verifier);
+    closedRound = round;
+    round = null;
+    if (closedRound != null) {
+      revocations.startRound(verifier);
+      orders.startRound(verifier);
+    }
   }
 
   /** Returns the batch of the verified round, which must be proposed, or null if it is empty. */
   @Nullable ZoneBatch finishRound() {
-    Round verified = round;
+    Round verified = closedRound;
     if (verified == null) {
       isFirstBatchProposed = true;
       return addProposal(
@@ -161,14 +173,14 @@ final class Sequencer {
               ledger.getNetDebitCap()),
           List.of());
     }
-    round = null;
+    closedRound = null;
     verified.collectResults();
     for (Request request : verified.requests) {
       request.takenNanos = lastStartNanos;
     }
     context.metrics().verificationTime.accept(loop.nanoTime() - lastStartNanos);
     long time = clock.getTime();
-    List<Request> requests = admission.admit(verified.requests, time, MAX_SUBMISSIONS);
+    List<Request> requests = admission.admit(verified, time, MAX_SUBMISSIONS);
     List<Revocation> accepted = revocations.finishRound(time);
     List<GrantOrder> grantOrders = orders.finishRound();
 

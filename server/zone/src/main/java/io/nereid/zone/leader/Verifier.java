@@ -4,6 +4,7 @@ import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.core.Domain;
+import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.VerificationException;
@@ -17,8 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the signatures and proofs of a round together, for all of a group's zones. Rounds do not
- * overlap. Owned by the event loop.
+ * Verifies the signatures and proofs of a round together, for all of a group's zones. The next
+ * round's may start while one round waits for its last. Owned by the event loop.
  */
 final class Verifier {
   /** Below this, the fixed cost of a signature batch outweighs the gain of another worker. */
@@ -67,15 +68,22 @@ final class Verifier {
     }
   }
 
+  /** The running tasks of one round. */
+  private static final class TaskSet {
+    int count;
+
+    /** Non-null once the round has all its checks. */
+    @Nullable Runnable onVerified;
+  }
+
   private final EventLoop loop;
   private final LinkedHashMap<HeaderId, Check> headerChecks = new LinkedHashMap<>();
-  private final LinkedHashMap<PublicKey, Check> keyChecks = new LinkedHashMap<>();
+  private final LinkedHashMap<Hash, Check> keyChecks = new LinkedHashMap<>();
   private List<Check> checks = new ArrayList<>();
   private int signatureCount;
   private int runningTaskCount;
 
-  /** Non-null once the round has all its checks. */
-  private @Nullable Runnable onVerified;
+  private TaskSet openTasks = new TaskSet();
 
   Verifier(EventLoop loop) {
     this.loop = loop;
@@ -117,7 +125,7 @@ final class Verifier {
       keyChecks.pollFirstEntry();
     }
     return keyChecks.computeIfAbsent(
-        key,
+        key.value(),
         _ ->
             addCheck(
                 0,
@@ -135,15 +143,22 @@ final class Verifier {
     }
   }
 
-  /** Verifies all remaining checks, then runs {@code onDone}. None may be added until then. */
+  /**
+   * Runs {@code onDone} once the checks that were added so far are verified. It must not be called
+   * again until then, since a later round may share a check with this one.
+   */
   void verify(Runnable onDone) {
-    onVerified = onDone;
     if (signatureCount >= MIN_WORKER_SIGNATURES) {
       startTasks();
     } else {
       List<Check> task = takeChecks();
-      runningTaskCount++;
-      finishTask(task, runChecks(task));
+      recordResults(task, runChecks(task));
+    }
+    TaskSet closed = openTasks;
+    openTasks = new TaskSet();
+    closed.onVerified = onDone;
+    if (closed.count == 0) {
+      onDone.run();
     }
   }
 
@@ -164,8 +179,15 @@ final class Verifier {
       count += round.get(end - 1).signatureCount;
       if (count >= signaturesPerTask || end == round.size()) {
         List<Check> task = round.subList(start, end);
+        TaskSet tasks = openTasks;
+        tasks.count++;
         runningTaskCount++;
-        loop.compute(() -> runChecks(task), results -> finishTask(task, results));
+        loop.compute(
+            () -> runChecks(task),
+            results -> {
+              recordResults(task, results);
+              finishTask(tasks);
+            });
         start = end;
         count = 0;
       }
@@ -176,14 +198,17 @@ final class Verifier {
     return SignatureBatch.verifyGroups(task, (check, batch) -> check.collector.accept(batch));
   }
 
-  private void finishTask(List<Check> task, boolean[] results) {
+  private static void recordResults(List<Check> task, boolean[] results) {
     for (int i = 0; i < results.length; i++) {
       task.get(i).isValid = results[i];
     }
-    Runnable onDone = onVerified;
-    if (--runningTaskCount == 0 && onDone != null) {
-      onVerified = null;
-      onDone.run();
+  }
+
+  private void finishTask(TaskSet tasks) {
+    runningTaskCount--;
+    verifyFullBatches();
+    if (--tasks.count == 0 && tasks.onVerified != null) {
+      tasks.onVerified.run();
     }
   }
 

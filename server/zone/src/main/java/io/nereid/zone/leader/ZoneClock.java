@@ -9,20 +9,34 @@ import java.util.function.LongSupplier;
  * catches up, and transfers still expire.
  */
 final class ZoneClock {
+  /** Every payment and read asks for the time, and the median of the clocks takes 0.3 µs. */
+  private static final long RESOLUTION_NANOS = 250_000;
+
   private final EventLoop loop;
   private final LongSupplier wallClock;
   private long anchorMillis;
   private long anchorNanos;
+  private long lastMillis;
+  private long lastNanos;
 
   ZoneClock(EventLoop loop, LongSupplier wallClock, long lastBlockTime) {
     this.loop = loop;
     this.wallClock = wallClock;
     anchorMillis = lastBlockTime;
     anchorNanos = loop.nanoTime();
+    lastNanos = anchorNanos - RESOLUTION_NANOS;
   }
 
   long getTime() {
     long nanos = loop.nanoTime();
+    if (nanos - lastNanos >= RESOLUTION_NANOS) {
+      lastNanos = nanos;
+      lastMillis = computeTime(nanos);
+    }
+    return lastMillis;
+  }
+
+  private long computeTime(long nanos) {
     long wallTime = wallClock.getAsLong();
     long slewedTime = anchorMillis + (nanos - anchorNanos) / 8 * 7 / 1_000_000;
     if (wallTime < slewedTime) {

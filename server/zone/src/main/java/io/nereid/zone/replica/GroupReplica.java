@@ -20,9 +20,6 @@ import io.nereid.zone.state.BatchV1;
 import io.nereid.zone.state.BatchV2;
 import io.nereid.zone.state.ZoneBatch;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,9 +34,6 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   private static final Codec<Command> COMMAND = Command.getCodec();
   private static final Codec<Command.Execute> EXECUTE = Codec.of(Command.Execute.class);
 
-  /** Compression adds up to 0.4% to bytes that have no redundancy. */
-  private static final int MAX_EXECUTE_BYTES = ReplicatedLog.MAX_COMMAND_BYTES / 100 * 99;
-
   private final GroupContext group;
   private final int logGeneration;
   private final Consumer<GroupReplica> onDiscarded;
@@ -47,16 +41,12 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   private final BatchClock clock;
   private final Map<Integer, Replica> zones = new LinkedHashMap<>();
 
-  /** This term's proposals that are not applied yet, so that a leader decodes nothing. */
-  private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private final ProposalQueue proposals;
 
   /** Non-null while the log makes this replica the leader, even if no zone can serve yet. */
   private @Nullable GroupLeader term;
 
-  /** True while a worker has the zones' deferred work, or is about to get it. */
-  private boolean isHashing;
-
-  private record Proposal(Command command, Runnable onApplied) {}
+  private final BackgroundHasher hasher;
 
   /** {@code onDiscarded} must replace this replica, which has stopped, with a new one. */
   public GroupReplica(GroupContext group, int logGeneration, Consumer<GroupReplica> onDiscarded) {
@@ -81,6 +71,8 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
             this,
             group.options().snapshots(),
             group.server());
+    hasher = new BackgroundHasher(env.loop(), zones.values());
+    proposals = new ProposalQueue(env.loop(), log::propose);
     NodeId preferredLeader = group.topology().findPreferredLeader(env.network().getLocalNode());
     if (preferredLeader != null) {
       log.setPreferredLeader(preferredLeader);
@@ -138,21 +130,11 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   @Override
   public void propose(List<ZoneBatch> batches, Runnable onApplied) {
-    Command.Execute command = new Command.Execute(batches);
-    byte[] encoded = EXECUTE.encode(command);
-    if (encoded.length > MAX_EXECUTE_BYTES && batches.size() > 1) {
-      propose(batches.subList(0, batches.size() / 2), () -> {});
-      propose(batches.subList(batches.size() / 2, batches.size()), onApplied);
-    } else {
-      proposals.add(new Proposal(command, onApplied));
-      log.propose(
-          COMMAND.encode(new Command.CompressedExecute(Compressed.compressOnLoop(encoded))));
-    }
+    proposals.proposeBatches(batches, onApplied);
   }
 
   void proposeChunk(Command.LoadChunk chunk, Runnable onApplied) {
-    proposals.add(new Proposal(chunk, onApplied));
-    log.propose(COMMAND.encode(chunk));
+    proposals.proposeCommand(chunk, onApplied);
   }
 
   @Override
@@ -175,35 +157,11 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     if (term == null) {
       applyCommand(COMMAND.decode(command));
     } else {
-      Proposal proposal = proposals.remove();
-      applyCommand(proposal.command);
-      proposal.onApplied.run();
+      ProposalQueue.Proposal proposal = proposals.takeCommitted();
+      applyCommand(proposal.command());
+      proposal.onApplied().run();
     }
-    if (!isHashing) {
-      isHashing = true;
-      // In a later task, so that the command's messages are sent first.
-      group.env().loop().execute(this::startHashing);
-    }
-  }
-
-  /** Uses one worker at a time, which leaves the others to the signatures. */
-  private void startHashing() {
-    List<Runnable> tasks = new ArrayList<>();
-    for (Replica zone : zones.values()) {
-      tasks.addAll(zone.takeDeferredWork());
-    }
-    isHashing = !tasks.isEmpty();
-    if (isHashing) {
-      group
-          .env()
-          .loop()
-          .compute(
-              () -> {
-                tasks.forEach(Runnable::run);
-                return tasks;
-              },
-              _ -> startHashing());
-    }
+    hasher.wake();
   }
 
   private void applyCommand(Command command) {

@@ -70,4 +70,9 @@ public record Batch(
   boolean isFirst() {
     return time == 0 && rulesVersion >= ExecutionRules.V2.getVersion();
   }
+
+  /** Returns the number of submitted and arriving transfers. */
+  public int countTransfers() {
+    return submissions.size() + arrivals.stream().mapToInt(it -> it.transfers().size()).sum();
+  }
 }

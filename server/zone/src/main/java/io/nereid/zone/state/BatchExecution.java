@@ -30,6 +30,7 @@ final class BatchExecution {
   private final long minimumWithdrawal;
   private final List<Entry> entries = new ArrayList<>();
   private final List<Hash> leaves = new ArrayList<>();
+  private final List<Hash> creditHashes = new ArrayList<>();
   private final List<OrderResult> orderResults = new ArrayList<>();
 
   BatchExecution(ZoneState state, Batch batch, long time, long minimumWithdrawal) {
@@ -45,6 +46,11 @@ final class BatchExecution {
 
   List<OrderResult> getOrderResults() {
     return orderResults;
+  }
+
+  /** See {@link Block#creditHashes}. */
+  List<Hash> getCreditHashes() {
+    return creditHashes;
   }
 
   MerkleTree buildTree() {
@@ -289,6 +295,10 @@ final class BatchExecution {
 
   private int append(Entry entry) {
     leaves.add(state.apply(entry));
+    creditHashes.add(
+        entry instanceof Entry.Credit credit
+            ? state.getChannel(credit.transfer().terms().recipient()).creditHash()
+            : Hash.ZERO);
     entries.add(entry);
     return entries.size() - 1;
   }

@@ -2,7 +2,6 @@ package io.nereid.zone.state;
 
 import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.codec.Encoder;
-import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class ChannelTable {
   private long[] slots;
 
   private int rowCount;
-  private final SetDigest digest = new SetDigest();
+  private final ChannelDigest digest = new ChannelDigest(this::copyRows);
 
   /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
   @SuppressWarnings("UnusedVariable")
@@ -44,7 +43,7 @@ final class ChannelTable {
     pages.addAll(initialPages);
     slots = new long[Math.max(ROWS_PER_PAGE, Integer.highestOneBit(rowCount) * 4)];
     for (int row = 0; row < rowCount; row++) {
-      digest.add(hashRow(row));
+      digest.addRow(row, pages.get(row / ROWS_PER_PAGE));
       insertSlot(createSlot(Hash.read(openRow(row)), row));
     }
   }
@@ -57,9 +56,14 @@ final class ChannelTable {
     return digest.toHash(rules);
   }
 
-  /** See {@link SetDigest#takeWork}. */
-  @Nullable Runnable takeDigestWork(int minChangeCount) {
-    return digest.takeWork(minChangeCount);
+  /** See {@link ChannelDigest#getChecksum}. */
+  long getChecksum() {
+    return digest.getChecksum();
+  }
+
+  /** See {@link ChannelDigest#takeWork}. */
+  @Nullable Runnable takeDigestWork(int minRowCount) {
+    return digest.takeWork(minRowCount);
   }
 
   /** Returns the bytes of {@code rows}, one after another. */
@@ -129,12 +133,12 @@ final class ChannelTable {
       row = rowCount++;
       insertSlot(createSlot(channel.key().value(), row));
     } else {
-      digest.remove(hashRow(row));
+      digest.removeRow(row, pages.get(row / ROWS_PER_PAGE));
     }
     channel.writeRow(rowBuffer.reset());
-    System.arraycopy(
-        rowBuffer.getBuffer(), 0, prepareWrite(row), getOffset(row), Channel.ROW_BYTES);
-    digest.add(hashRow(row));
+    byte[] page = prepareWrite(row);
+    System.arraycopy(rowBuffer.getBuffer(), 0, page, getOffset(row), Channel.ROW_BYTES);
+    digest.addRow(row, page);
     if (rowCount > slots.length / 2) {
       growSlots();
     }
@@ -161,12 +165,6 @@ final class ChannelTable {
       pages.add(new byte[ROWS_PER_PAGE * Channel.ROW_BYTES]);
     }
     return pages.get(row / ROWS_PER_PAGE);
-  }
-
-  private Hash hashRow(int row) {
-    byte[] page = pages.get(row / ROWS_PER_PAGE);
-    return Domain.CHANNEL_ROW.hashWith(
-        out -> out.writeInt(row).writeRaw(page, getOffset(row), Channel.ROW_BYTES));
   }
 
   private Decoder openRow(int row) {

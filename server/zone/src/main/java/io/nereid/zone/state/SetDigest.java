@@ -44,11 +44,16 @@ final class SetDigest {
     if (!rules.isAtLeast(ExecutionRules.V3)) {
       return new Hash(word0, word1, word2, word3);
     }
+    finishChanges();
+    return latticeHash.toHash();
+  }
+
+  /** Does the deferred work on the caller's thread. */
+  void finishChanges() {
     if (changeCount > 0) {
       deferChanges();
     }
     steps.run();
-    return latticeHash.toHash();
   }
 
   private void addMultiple(Hash element, int factor) {

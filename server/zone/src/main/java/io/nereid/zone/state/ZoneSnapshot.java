@@ -118,7 +118,11 @@ public final class ZoneSnapshot implements AutoCloseable {
       StoredBlock block = BLOCK.decode(chunks.next());
       blocks.add(
           new Block(
-              block.header, block.entries, block.books, ProvenBlock.buildTree(block.entries)));
+              block.header,
+              block.entries,
+              block.books,
+              ProvenBlock.buildTree(block.entries),
+              List.of()));
     }
     List<Supplier<byte[]>> grantChunks = new ArrayList<>();
     for (int i = 0; i < manifest.grantChunkCount; i++) {

@@ -162,7 +162,7 @@ public final class ZoneState {
             new FingerprintInput(
                 head,
                 entryCount,
-                channels.getDigest(ExecutionRules.V2),
+                new Hash(0, 0, 0, channels.getChecksum()),
                 refusals.getDigest(ExecutionRules.V2)));
     return rules.isAtLeast(ExecutionRules.V4)
         ? addGrants(fingerprint, ExecutionRules.V2)

@@ -176,7 +176,9 @@ public final class ZoneStateMachine {
     }
     List<Decision> decisions = execution.run();
     if (!execution.getEntries().isEmpty()) {
-      blocks.add(createBlock(execution.getEntries(), execution.buildTree(), time));
+      blocks.add(
+          createBlock(
+              execution.getEntries(), execution.buildTree(), execution.getCreditHashes(), time));
     }
     return new Result(blocks, decisions, execution.getOrderResults());
   }
@@ -227,8 +229,8 @@ public final class ZoneStateMachine {
     int minRowCount = isLate ? MIN_LATE_ROWS : MIN_EARLY_ROWS;
     state.titles.setRules(state.getRules());
     Runnable titles = state.titles.takeWork(titleSeed, minRowCount, isLate);
+    Runnable channels = state.channels.takeDigestWork(minRowCount);
     // A changed row leaves the set, and enters it again.
-    Runnable channels = state.channels.takeDigestWork(2 * minRowCount);
     Runnable refusals = state.refusals.takeDigestWork(2 * minRowCount);
     Runnable grants = state.grants.takeDigestWork(2 * minRowCount);
     return titles == null && channels == null && refusals == null && grants == null
@@ -319,10 +321,14 @@ public final class ZoneStateMachine {
 
   private Block createBlock(Entry onlyEntry, long time) {
     return createBlock(
-        List.of(onlyEntry), MerkleTree.fromLeaves(new Hash[] {state.apply(onlyEntry)}), time);
+        List.of(onlyEntry),
+        MerkleTree.fromLeaves(new Hash[] {state.apply(onlyEntry)}),
+        List.of(),
+        time);
   }
 
-  private Block createBlock(List<Entry> entries, MerkleTree tree, long time) {
+  private Block createBlock(
+      List<Entry> entries, MerkleTree tree, List<Hash> creditHashes, long time) {
     ChainHead head = state.getHead();
     Books books = state.getBooks();
     ZoneState.requireInvariant(
@@ -342,7 +348,7 @@ public final class ZoneStateMachine {
             tree.getRoot(),
             booksHasher.computeHash(books));
     state.closeBlock(header, entries);
-    Block block = new Block(header, entries, books, tree);
+    Block block = new Block(header, entries, books, tree, creditHashes);
     unreleasedBlocks.add(block);
     return block;
   }

@@ -40,7 +40,8 @@ public enum TrafficPattern {
       TraceWorkload.Row row =
           new TraceWorkload.Row(
               usual.offsetNanos() / 1_000, usual.sender(), usual.recipient(), usual.amount());
-      TraceWorkload.Row changed = random.nextDouble() < getShare() ? change(row, base, random) : row;
+      TraceWorkload.Row changed =
+          random.nextDouble() < getShare() ? change(row, base, random) : row;
       rows.add(changed.sender() == changed.recipient() ? row : changed);
     }
     rows.sort(Comparator.comparingLong(TraceWorkload.Row::offsetMicros));
