@@ -196,6 +196,117 @@ paths:
           description: Success
           content: { application/json: { schema: { $ref: '#/components/schemas/PayoutRows' } } }
         default: { $ref: '#/components/responses/Error' }
+  /v1/subscriptions:
+    post:
+      operationId: createSubscription
+      description: Charge a mandate once in each of its periods, and wait for the first charge. Its label must be the Idempotency-Key.
+      security: [{ apiKey: [charge] }]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/waitMillis'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewSubscription' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/subscriptions/{id}:
+    get:
+      operationId: getSubscription
+      description: Read a subscription and its latest charges.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/subscriptions/{id}/retry:
+    post:
+      operationId: retrySubscription
+      description: Queue the current period's charge again if it has failed, and wait for it.
+      security: [{ apiKey: [charge] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/waitMillis'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/subscriptions/{id}/cancel:
+    post:
+      operationId: cancelSubscription
+      description: End the mandate, and wait for that.
+      security: [{ apiKey: [charge] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/waitMillis'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/holds:
+    post:
+      operationId: createHold
+      description: Verify that a hold reserves the amount, and follow it. Its label must be the Idempotency-Key.
+      security: [{ apiKey: [charge] }]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewHold' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/holds/{id}:
+    get:
+      operationId: getHold
+      description: Read a hold and its captures.
+      security: [{ apiKey: [read] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/holds/{id}/captures:
+    post:
+      operationId: captureHold
+      description: Queue a capture, and wait for it. A hold has at most 100.
+      security: [{ apiKey: [charge] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/waitMillis'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewCapture' } } }
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Charge' } } }
+        default: { $ref: '#/components/responses/Error' }
+  /v1/holds/{id}/void:
+    post:
+      operationId: voidHold
+      description: Release the rest after the queued captures, and wait for that.
+      security: [{ apiKey: [charge] }]
+      parameters:
+        - $ref: '#/components/parameters/id'
+        - $ref: '#/components/parameters/waitMillis'
+      responses:
+        '200':
+          description: Success
+          content: { application/json: { schema: { $ref: '#/components/schemas/Grant' } } }
+        default: { $ref: '#/components/responses/Error' }
   /v1/events:
     get:
       operationId: listEvents
@@ -470,17 +581,66 @@ components:
       required: [rows]
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/OutgoingPayment' } }
+    NewSubscription:
+      type: object
+      required: [mandate, amount, period_seconds]
+      properties:
+        mandate: { type: object, description: The `GrantEvidence` from the shopper's wallet. }
+        amount: { $ref: '#/components/schemas/Integer' }
+        period_seconds: { $ref: '#/components/schemas/Integer' }
+    NewHold:
+      type: object
+      required: [hold, amount, valid_for_seconds]
+      properties:
+        hold: { type: object, description: The `GrantEvidence` from the shopper's wallet. }
+        amount: { $ref: '#/components/schemas/Integer' }
+        valid_for_seconds: { $ref: '#/components/schemas/Integer' }
+    NewCapture:
+      type: object
+      required: [amount]
+      properties:
+        amount: { $ref: '#/components/schemas/Integer' }
+    Charge:
+      type: object
+      required: [kind, id, name, amount, reference, status]
+      properties:
+        kind: { enum: [subscription, hold] }
+        id: { type: string, description: That of its subscription or hold. }
+        name: { type: string, description: "The period's index from 0, or the capture's Idempotency-Key." }
+        amount: { $ref: '#/components/schemas/Integer' }
+        reference: { type: string }
+        status: { enum: [queued, pending, final, failed] }
+        reason: { type: string, description: Why it has failed or is still queued. }
+        transfer_id: { type: string }
+    Grant:
+      type: object
+      required: [kind, id, grant_id, payer, amount, status, starts_at, expires_at, charges]
+      properties:
+        kind: { enum: [subscription, hold] }
+        id: { type: string }
+        grant_id: { type: string }
+        payer: { type: string }
+        amount: { $ref: '#/components/schemas/Integer' }
+        status: { enum: [active, ending, cancelled, voided, captured, expired, exited, ended, zone_sealed] }
+        starts_at: { type: string, format: date-time }
+        expires_at: { type: string, format: date-time }
+        period_seconds: { $ref: '#/components/schemas/Integer' }
+        captured_amount: { $ref: '#/components/schemas/Integer' }
+        charges: { type: array, description: 'The latest 100, newest first.', items: { $ref: '#/components/schemas/Charge' } }
     Event:
       type: object
       required: [sequence, id, type]
       properties:
         sequence: { $ref: '#/components/schemas/Integer' }
         id: { type: string }
-        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_after_cancellation, payment_unmatched, payment_unconfirmed, deposit, invoice_expired, refund_final, refund_failed, payout_completed] }
+        type: { enum: [invoice_paid, payment_late, payment_duplicate, payment_wrong_amount, payment_after_cancellation, payment_unmatched, payment_unconfirmed, deposit, invoice_expired, refund_final, refund_failed, payout_completed, charge_paid, charge_failed, subscription_ended, hold_ended] }
         invoice: { $ref: '#/components/schemas/Invoice' }
         payment: { $ref: '#/components/schemas/Payment' }
         refund: { $ref: '#/components/schemas/OutgoingPayment' }
         payout: { $ref: '#/components/schemas/Payout' }
+        charge: { $ref: '#/components/schemas/Charge' }
+        subscription: { $ref: '#/components/schemas/Grant' }
+        hold: { $ref: '#/components/schemas/Grant' }
     Events:
       type: object
       required: [events]

@@ -99,3 +99,17 @@ The invoice stage's extra commit may explain the latency, but was not measured a
 
 The first long run stopped at a backlog of 6 million, for lack of disk. With the network on tmpfs, 18 million ran: 44,948/s in 1,238 MiB on 8 cores, beside builds and tests.
 Backlogs of 200,000 and 6 million had peaked at 1,330 and 1,425 MiB, so memory does not depend on the backlog.
+
+## Subscriptions and holds
+
+The options were compared by reasoning, not built.
+
+| Decision | Reason | Rejected |
+| --- | --- | --- |
+| A charge's reference follows from the grant, its name and the merchant's seed | The payer's chain pays it once, also after a restore, and the payer cannot use it first for less | A stored random reference, which a restore loses |
+| `charge_paid` is the credit's own event | The chain is read again after any failure, with the same ids, and a delivery after a seal gets it too | An event from the draw's outcome, beside a `payment_unmatched` for the same money |
+| A grant's label must be the request's id | Whoever sees the evidence could present it for another order, and a unique index is lost in a restore | |
+| One queue of grants, whose attempt draws, ends and reads the status in that order | A void must follow the queued captures, and a payer's draws compete for one sequence anyway | A queue of charges and a poller |
+| A charge whose period has ended is only looked up | It would spend the next period's limit | Catching up on missed periods |
+| A failure waits 35 s after a takeover, unless it is of the first attempt | The former leader's draw is in another store, and may still be valid | |
+| A silent zone gets 16 of the 512 attempts | Each waits 10 s, so one zone's outage would stop the billing of all | |

@@ -15,4 +15,11 @@ class BenchMerchantIT extends ReleaseArchiveFixture {
 
     assertThat(run.waitForOutput(0)).contains("Each of 101 orders was recorded once.");
   }
+
+  @Test
+  void chargesEachSubscriberOnce() throws Exception {
+    Run run = startProcess("./nereid bench subscriptions --subscribers 20 --lead-time 20s");
+
+    assertThat(run.waitForOutput(0)).contains("Each of 20 subscribers was charged once.");
+  }
 }

@@ -19,6 +19,8 @@ record MerchantBackup(Database database, boolean isPostgres, String tablePrefix)
           "dead_letters",
           "payouts",
           "outgoing_payments",
+          "grants",
+          "charges",
           "api_keys");
 
   static MerchantBackup create(Database database, boolean isPostgres) {

@@ -266,7 +266,7 @@ class MerchantServerIT {
         assertError(shop.call("nrk_unknown", method, path, null, null), "unauthorized", "unknown");
       }
     }
-    assertThat(routeCount).isEqualTo(21);
+    assertThat(routeCount).isEqualTo(29);
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.nereid.client.WalletDirectory;
 import io.nereid.merchant.api.ApiRouter;
 import io.nereid.merchant.api.ChannelRoutes;
 import io.nereid.merchant.api.EventRoutes;
+import io.nereid.merchant.api.GrantIntake;
+import io.nereid.merchant.api.GrantRoutes;
 import io.nereid.merchant.api.InvoiceRoutes;
 import io.nereid.merchant.api.LimitCharges;
 import io.nereid.merchant.api.ListRoutes;
@@ -16,6 +18,7 @@ import io.nereid.merchant.api.RefundRoutes;
 import io.nereid.merchant.leader.LeaderElection;
 import io.nereid.merchant.leader.Monitors;
 import io.nereid.merchant.leader.ZoneMonitor;
+import io.nereid.merchant.store.ChargeReferences;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.RestoreGuard;
 import io.nereid.merchant.store.Schema;
@@ -80,6 +83,12 @@ public final class MerchantServer implements AutoCloseable {
           new LimitCharges(database, connection, signer.toCredentials(), monitors.getSpending());
       new RefundRoutes(database, viewer, zone, charges).addRoutes(api);
       new PayoutRoutes(database, signer.address(), connection, zone, charges).addRoutes(api);
+      new GrantRoutes(
+              database,
+              new GrantIntake(database, connection, signer, zone),
+              new ChargeReferences(signer.key()),
+              zone)
+          .addRoutes(api);
       new ListRoutes(database, viewer).addRoutes(api);
       new EventRoutes(database).addRoutes(api);
       new ChannelRoutes(database, viewer, election::isLeader).addRoutes(api);

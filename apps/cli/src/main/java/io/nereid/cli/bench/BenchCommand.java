@@ -43,7 +43,12 @@ import picocli.CommandLine.Option;
       "It starts its own cluster with production defaults unless it is given one."
     },
     sortOptions = false,
-    subcommands = {BenchCallsCommand.class, BenchMerchantCommand.class, BenchMergeCommand.class})
+    subcommands = {
+      BenchCallsCommand.class,
+      BenchMerchantCommand.class,
+      BenchMergeCommand.class,
+      BenchSubscriptionsCommand.class
+    })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
   private static final String KILL_LEADER = "kill-leader";

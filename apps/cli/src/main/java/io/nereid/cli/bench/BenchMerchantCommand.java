@@ -77,23 +77,30 @@ final class BenchMerchantCommand implements Callable<Integer> {
             rate, warmUp, duration, payoutRowCount, backlogCount, historyCount);
     Ed25519.startBatchWarmUp();
     try (ScratchDirectory directory = ScratchDirectory.open(null, "nereid-merchant-")) {
-      BenchTarget target = targetOptions.openTarget();
-      if (target == null) {
-        output.printProgress("Starting a cluster in " + directory.getPath());
-        target =
-            BenchTarget.of(
-                directory.startCluster(
-                    ClusterOptions.ofZones(ZONE_COUNT).withJvmOptions(_ -> List.of())));
-      }
       MerchantReport report =
           MerchantBenchmark.run(
               options,
-              target,
+              openTarget(targetOptions, directory, output),
               directory.getPath().resolve("merchant"),
-              Path.of(System.getProperty("nereid.launcher", "nereid")),
+              getLauncher(),
               output::printProgress);
       output.printResult(report, report.toText());
     }
     return 0;
+  }
+
+  static BenchTarget openTarget(TargetOptions options, ScratchDirectory directory, Output output)
+      throws IOException {
+    BenchTarget target = options.openTarget();
+    if (target != null) {
+      return target;
+    }
+    output.printProgress("Starting a cluster in " + directory.getPath());
+    return BenchTarget.of(
+        directory.startCluster(ClusterOptions.ofZones(ZONE_COUNT).withJvmOptions(_ -> List.of())));
+  }
+
+  static Path getLauncher() {
+    return Path.of(System.getProperty("nereid.launcher", "nereid"));
   }
 }

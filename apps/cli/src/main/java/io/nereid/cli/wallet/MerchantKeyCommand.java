@@ -59,7 +59,7 @@ abstract class MerchantKeyCommand implements Callable<Integer> {
         paramLabel = "SCOPE",
         split = ",",
         required = true,
-        description = "Any of read, invoice, refund, payout and webhook.")
+        description = "Any of read, invoice, charge, refund, payout and webhook.")
     List<ApiKey.Scope> scopes;
 
     @Option(

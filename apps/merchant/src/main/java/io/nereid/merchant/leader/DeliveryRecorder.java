@@ -2,6 +2,9 @@ package io.nereid.merchant.leader;
 
 import io.nereid.client.HistoryEntry;
 import io.nereid.client.References;
+import io.nereid.merchant.store.Charge;
+import io.nereid.merchant.store.ChargeReferences;
+import io.nereid.merchant.store.Charges;
 import io.nereid.merchant.store.Event;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Invoices;
@@ -34,7 +37,8 @@ record DeliveryRecorder(
     DeliveryFinder finder,
     ZoneMonitor zone,
     Signal eventSignal,
-    AtomicLong matchedSequence) {
+    AtomicLong matchedSequence,
+    ChargeReferences references) {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final int RETRY_BATCH_SIZE = 256;
 
@@ -58,9 +62,11 @@ record DeliveryRecorder(
       Map<Hash, Event> replacements = new HashMap<>();
       matchInvoices(new Invoices(sql), deliveries)
           .forEach(event -> replacements.put(getPaymentId(event), event));
-      return events.stream()
-          .map(event -> replacements.getOrDefault(getPaymentId(event), event))
-          .toList();
+      return matchCharges(
+          sql,
+          events.stream()
+              .map(event -> replacements.getOrDefault(getPaymentId(event), event))
+              .toList());
     };
   }
 
@@ -74,15 +80,17 @@ record DeliveryRecorder(
             .map(payment -> createDelivery(payment, Instant.parse(payment.time()).toEpochMilli()))
             .toList();
     return sql ->
-        matchInvoices(new Invoices(sql), deliveries).stream()
-            .map(
-                event ->
-                    Event.ofCredit(
-                        event.type(),
-                        Objects.requireNonNull(event.payment()),
-                        event.invoice(),
-                        null))
-            .toList();
+        matchCharges(
+            sql,
+            matchInvoices(new Invoices(sql), deliveries).stream()
+                .map(
+                    event ->
+                        Event.ofCredit(
+                            event.type(),
+                            Objects.requireNonNull(event.payment()),
+                            event.invoice(),
+                            null))
+                .toList());
   }
 
   void retryLookups() throws InterruptedException {
@@ -108,9 +116,30 @@ record DeliveryRecorder(
                   .map(HistoryEntry::id)
                   .filter(id -> !result.unresolvedIds().contains(id))
                   .toList());
-          new Events(sql).appendEvents(matchInvoices(new Invoices(sql), deliveries), now);
+          new Events(sql)
+              .appendEvents(matchCharges(sql, matchInvoices(new Invoices(sql), deliveries)), now);
         });
     eventSignal.notifyWaiter();
+  }
+
+  /**
+   * Makes the charges among these credits final, and returns {@code events} with theirs replaced.
+   */
+  private List<Event> matchCharges(Sql sql, List<Event> events) {
+    List<Charge> paid = new ArrayList<>();
+    List<Event> matched = new ArrayList<>(events.size());
+    for (Event event : events) {
+      Charge charge =
+          event.type() == Event.Type.PAYMENT_UNMATCHED
+              ? references.findCharge(Objects.requireNonNull(event.payment()))
+              : null;
+      if (charge != null) {
+        paid.add(charge);
+      }
+      matched.add(charge == null ? event : event.withCharge(charge));
+    }
+    new Charges(sql).saveOutcomes(paid);
+    return matched;
   }
 
   private static Hash getPaymentId(Event event) {

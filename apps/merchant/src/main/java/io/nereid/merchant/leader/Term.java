@@ -5,11 +5,13 @@ import io.nereid.client.Signer;
 import io.nereid.client.merchant.WebhookEndpoint;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.merchant.MerchantConfig;
+import io.nereid.merchant.store.ChargeReferences;
 import io.nereid.merchant.store.Events;
 import io.nereid.merchant.store.Lease;
 import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.StartupQueue;
+import io.nereid.merchant.store.StoredGrants;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.runtime.disk.Disk;
 import java.time.Duration;
@@ -42,6 +44,7 @@ record Term(
     Events.Cursors cursors = lease.callFenced(sql -> new Events(sql).readCursors());
     Signal eventSignal = new Signal();
 
+    ChargeReferences references = new ChargeReferences(config.signer().key());
     CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
     DeliveryRecorder deliveries =
         new DeliveryRecorder(
@@ -49,7 +52,8 @@ record Term(
             new DeliveryFinder(feed.getConnection(), config.signer().toCredentials()),
             zone,
             eventSignal,
-            new AtomicLong(cursors.creditCursor()));
+            new AtomicLong(cursors.creditCursor()),
+            references);
     workers.startWorker("delivery-recorder", deliveries::retryLookups);
     InvoiceMatcher matcher = new InvoiceMatcher(lease, feed, deliveries);
     workers.startWorker("invoice-matcher", matcher::matchCredits);
@@ -107,6 +111,16 @@ record Term(
         "refund-recheck",
         new RefundRecheck(lease, connection, signer.toCredentials(), zone, maxLostExpiry)
             ::recheckRefunds);
+    lease.runFenced(sql -> new StoredGrants(sql).recoverAttempts());
+    workers.startWorker(
+        "charge-scheduler",
+        new ChargeScheduler(
+                lease,
+                new ChargeExecutor(wallet.getPayee(), connection),
+                references,
+                zone,
+                eventSignal)
+            ::runRound);
     for (OutgoingPayment.Kind kind : OutgoingPayment.Kind.values()) {
       workers.startWorker(
           kind.name().toLowerCase(Locale.ROOT) + "-scheduler",

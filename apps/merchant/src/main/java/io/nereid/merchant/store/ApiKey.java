@@ -15,6 +15,7 @@ public record ApiKey(String name, List<Scope> scopes, @Nullable Long dailyLimit,
     INVOICE,
     REFUND,
     PAYOUT,
-    WEBHOOK
+    WEBHOOK,
+    CHARGE
   }
 }

@@ -20,8 +20,11 @@ public record Event(
     @Nullable StoredInvoice invoice,
     @Nullable HistoryEntry payment,
     @Nullable OutgoingPayment refund,
-    @Nullable Payout payout) {
-  /** Each credit has one event, of one of the first seven types, but see {@link #ofDelivery}. */
+    @Nullable Payout payout,
+    @Nullable Charge charge,
+    StoredGrant.@Nullable View subscription,
+    StoredGrant.@Nullable View hold) {
+  /** Each credit has one event, of one of the first eight types, but see {@link #ofDelivery}. */
   public enum Type {
     INVOICE_PAID,
     PAYMENT_LATE,
@@ -33,12 +36,26 @@ public record Event(
      */
     PAYMENT_AFTER_CANCELLATION,
     PAYMENT_UNMATCHED,
+    CHARGE_PAID,
     DEPOSIT,
     INVOICE_EXPIRED,
     REFUND_FINAL,
     REFUND_FAILED,
     PAYOUT_COMPLETED,
-    PAYMENT_UNCONFIRMED
+    PAYMENT_UNCONFIRMED,
+    CHARGE_FAILED,
+    SUBSCRIPTION_ENDED,
+    HOLD_ENDED
+  }
+
+  private Event(
+      String id,
+      Type type,
+      @Nullable StoredInvoice invoice,
+      @Nullable HistoryEntry payment,
+      @Nullable OutgoingPayment refund,
+      @Nullable Payout payout) {
+    this(id, type, invoice, payment, refund, payout, null, null, null);
   }
 
   public static Event ofCredit(
@@ -100,6 +117,32 @@ public record Event(
         null,
         null,
         payout);
+  }
+
+  /** Each retry may fail, so each failure has its own id. */
+  public static Event ofFailedCharge(Charge charge) {
+    return new Event(
+        "evt_charge_" + UUID.randomUUID(),
+        Type.CHARGE_FAILED,
+        null,
+        null,
+        null,
+        null,
+        charge,
+        null,
+        null);
+  }
+
+  public static Event ofEnd(StoredGrant.View grant) {
+    String id = "evt_end_" + grant.grantId();
+    return grant.kind() == StoredGrant.Kind.HOLD
+        ? new Event(id, Type.HOLD_ENDED, null, null, null, null, null, null, grant)
+        : new Event(id, Type.SUBSCRIPTION_ENDED, null, null, null, null, null, grant, null);
+  }
+
+  /** Returns the event of this credit, given that it is {@code paid}. */
+  public Event withCharge(Charge paid) {
+    return new Event(id, Type.CHARGE_PAID, null, payment, null, null, paid, null, null);
   }
 
   /** Standard Webhooks separates the signed fields with '.', and no idempotency key has a '~'. */

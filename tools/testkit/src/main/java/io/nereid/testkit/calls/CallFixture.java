@@ -107,10 +107,18 @@ public final class CallFixture implements AutoCloseable {
     return "order-" + index;
   }
 
+  public static int parseReference(String reference) {
+    return Integer.parseInt(reference.substring(reference.indexOf('-') + 1));
+  }
+
   /** Returns the channel {@code index} of a series that nobody spends from. */
   public static Address deriveAddress(int zone, int index) {
     Hash seed = Domain.SALT.hashWith(out -> out.writeLong(index));
     return new Address(zone, new SigningKey(seed).getPublicKey());
+  }
+
+  public Connection getConnection() {
+    return connection;
   }
 
   static void requireFinal(PaymentResult result) {

@@ -344,8 +344,7 @@ public final class MerchantBenchmark {
   }
 
   private void recordCommit(String reference) {
-    if (commitNanos.compareAndSet(
-        Integer.parseInt(reference.substring(reference.indexOf('-') + 1)), 0, System.nanoTime())) {
+    if (commitNanos.compareAndSet(CallFixture.parseReference(reference), 0, System.nanoTime())) {
       commitCount.incrementAndGet();
     }
   }

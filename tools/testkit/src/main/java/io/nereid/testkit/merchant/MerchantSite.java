@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -125,6 +126,14 @@ final class MerchantSite implements AutoCloseable {
 
   void killServer(int index) {
     Objects.requireNonNull(servers.remove(index)).close();
+  }
+
+  Duration readCpuTime(int index) {
+    return Objects.requireNonNull(servers.get(index))
+        .getHandle()
+        .info()
+        .totalCpuDuration()
+        .orElse(Duration.ZERO);
   }
 
   /** Returns 0 on a system without {@code /proc}. */

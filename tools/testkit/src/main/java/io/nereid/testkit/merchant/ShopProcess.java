@@ -69,12 +69,16 @@ public final class ShopProcess {
 
   static List<Event> listPaidEvents(HttpRequest webhook) {
     return Json.decode(webhook.body().array(), Batch.class).events.stream()
-        .filter(event -> event.type() == Event.Type.INVOICE_PAID)
+        .filter(
+            event ->
+                event.type() == Event.Type.INVOICE_PAID || event.type() == Event.Type.CHARGE_PAID)
         .toList();
   }
 
   static String getReference(Event event) {
-    return Objects.requireNonNull(event.invoice()).reference();
+    return event.charge() != null
+        ? event.charge().id()
+        : Objects.requireNonNull(event.invoice()).reference();
   }
 
   /** Only the event's id is unique, so a second event for an order would show as a second row. */
