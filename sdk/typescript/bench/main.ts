@@ -1,8 +1,14 @@
 // Times the SDK against its own development cluster: npm run bench -- [HISTORY_LENGTH]
 import assert from 'node:assert/strict';
 import { join } from 'node:path';
-import { type DeviceAuthorization, SigningKey } from '../src/index.js';
-import { FileStore, loadClient } from '../src/node/index.js';
+import {
+  createFeedCursor,
+  type DeviceAuthorization,
+  type GrantEvidence,
+  MemoryStore,
+  SigningKey,
+} from '../src/index.js';
+import { FileStore, loadClient, loadKey } from '../src/node/index.js';
 import { TestCluster } from '../test/support/test-cluster.js';
 import { assertStatus, openWallet, runConcurrently } from '../test/support/test-wallets.js';
 
@@ -26,7 +32,7 @@ async function measure(name: string, runCount: number, run: () => Promise<unknow
 
 const cluster = await TestCluster.startDev();
 try {
-  const nereid = await loadClient(cluster.clientFile);
+  const nereid = await loadClient(cluster.clientFile, { timeoutMillis: 120_000 });
   const key = SigningKey.generate();
   const openPayer = async () =>
     openWallet(cluster, {
@@ -35,9 +41,10 @@ try {
       store: await FileStore.open(join(cluster.directory, 'payer')),
     });
   let payer = await openPayer();
-  const [archive, payee] = await Promise.all([
+  const [archive, payee, localPayee] = await Promise.all([
     openWallet(cluster, { zone: 1 }),
     openWallet(cluster, { zone: 1 }),
+    openWallet(cluster),
   ]);
   let referenceCount = 0;
   const pay = async (recipient: string, hasReference: boolean) =>
@@ -86,6 +93,79 @@ try {
   await measure('revoke a device', deviceKeys.length, () =>
     payer.revokeDevice((deviceKeys.pop() ?? assert.fail()).publicKey),
   );
+  const shares = [
+    { recipient: archive.address, amount: 1n },
+    { recipient: localPayee.address, amount: 1n },
+  ];
+  const paySplit = async () =>
+    assertStatus(await payer.pay({ recipient: payee.address, amount: 3n, shares }), 'final');
+  await measure('1 split of 3 parts', 201, paySplit);
+  await measure('1,000 concurrent splits of 3 parts', 3, () => runConcurrently(1000, paySplit));
+
+  const shopStore = await FileStore.open(join(cluster.directory, 'shop'));
+  const shop = await openWallet(cluster, { zone: 1, store: shopStore });
+  const draw = async (method: 'charge' | 'capture', grant: GrantEvidence) =>
+    assertStatus(
+      await shop.payee[method]({ grant, amount: 1n, reference: `draw-${referenceCount++}` }),
+      'final',
+    );
+  const terms = {
+    recipient: shop.address,
+    amount: 1000n,
+    periodLimit: 1000n,
+    periodMillis: 3_600_000,
+    expiresInMillis: 3_600_000,
+  };
+  for (const [create, method] of [
+    ['createMandate', 'charge'],
+    ['placeHold', 'capture'],
+  ] as const) {
+    const grants: GrantEvidence[] = [];
+    await measure(create, 31, async () =>
+      grants.push(await payer[create]({ ...terms, label: `${grants.length}` })),
+    );
+    const first = grants[0] ?? assert.fail();
+    await measure('listGrants, with 31', 31, () => payer.listGrants());
+    await measure('verifyGrant', 31, () => shop.payee.verifyGrant(first));
+    await measure(method, 201, () => draw(method, first));
+    await measure('getCharge', 31, () =>
+      shop.payee.getCharge({ grant: first, reference: `draw-${referenceCount - 1}` }),
+    );
+    await measure(method === 'charge' ? 'endMandate' : 'voidHold', grants.length, () => {
+      const grant = grants.pop() ?? assert.fail();
+      return method === 'charge' ? payer.endMandate(grant.grants.grant.terms) : shop.payee.voidHold(grant);
+    });
+  }
+  const mandates = await runConcurrently(1000, async () => {
+    const subscriber = await nereid.openWallet({
+      key: SigningKey.generate({ homeZone: 0 }),
+      store: new MemoryStore(),
+    });
+    assertStatus(await payer.pay({ recipient: subscriber.address, amount: 10n }), 'final');
+    return subscriber.createMandate({ ...terms, label: 'club' });
+  });
+  await measure('1,000 concurrent charges of 1,000 payers', 3, () =>
+    Promise.all(mandates.map((grant) => draw('charge', grant))),
+  );
+  await shop.close();
+
+  const openService = async (role: string) => {
+    await cluster.runCli(
+      ...`operator issue-key ${role} --role ${role} --key ${role}.key --cluster cluster`.split(' '),
+    );
+    return nereid.getService(await loadKey(join(cluster.directory, `${role}.key`)));
+  };
+  const [compliance, feed] = [await openService('compliance'), await openService('feed')];
+  await measure('setFrozen', 31, () => compliance.setFrozen(payee.address, true));
+  await measure(`feed of zone 1, with over ${historyLength} credits`, 3, async () => {
+    let creditCount = 0;
+    for (let cursor = createFeedCursor(1); creditCount < historyLength;) {
+      for (const block of await feed.readBlocks(cursor)) {
+        creditCount += block.entries.filter(({ type }) => type === 'credit').length;
+        cursor = block.cursor;
+      }
+    }
+  });
   await measure('balance', 101, () => payer.getBalance());
   await measure('audit', 21, () => nereid.getAudit());
   await measure(`stream of ${historyLength} credits`, 3, async () => {

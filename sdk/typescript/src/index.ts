@@ -21,9 +21,10 @@ export {
   ZoneSealedError,
 } from './errors.js';
 export { formatAmount, parseAmount } from './merchant/amounts.js';
-export type { Invoice } from './merchant/invoice.js';
+export { getInvoiceSplit, type Invoice } from './merchant/invoice.js';
 export type { InvoiceState } from './merchant/invoice-state.js';
 export type { WebhookEvent, WebhookRequest } from './merchant/webhook.js';
+export type { DrawParams, GrantStatus, Payee } from './payee/payee.js';
 export type { ChannelView, ErrorCode } from './protocol/api-types.js';
 export type { AuditExpectation, AuditResult, Liabilities, ZoneAudit } from './protocol/audit.js';
 export { BlockEntry } from './protocol/block-types.js';
@@ -31,6 +32,7 @@ export {
   ChannelEvidence,
   CreditRecord,
   DebitEvidence,
+  GrantEvidence,
   Receipt,
   Refusal,
   type RefusalReason,
@@ -46,16 +48,19 @@ export type {
   ActivePolicy,
   Grant,
   GrantList,
+  GrantTerms,
   Limits,
   PolicyTerms,
 } from './protocol/grant-types.js';
 export { AuditProof, type Currency, Genesis, LedgerHead } from './protocol/ledger-types.js';
 export { Delegation } from './protocol/signing.js';
+export { hashSplit, Split, type SplitPart, SplitReceipt } from './protocol/split.js';
 export { Verifier } from './protocol/verifier.js';
 export { createFeedCursor, type FeedBlock, FeedCursor } from './service/feed.js';
 export type { ServiceClient } from './service/service-client.js';
 export type { DepositParams, DepositResult } from './wallet/deposit.js';
-export { DeviceAuthorization, type DeviceParams } from './wallet/devices.js';
+export { DeviceAuthorization } from './wallet/devices.js';
+export type { DeviceParams, HoldParams, MandateParams } from './wallet/grant-drafts.js';
 export type { LimitParams } from './wallet/grant-orders.js';
 export { IndexedDbStore } from './wallet/indexed-db-store.js';
 export {

@@ -3,32 +3,47 @@ import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import {
+  type BlockEntry,
   decode,
   DeviceAuthorization,
   encode,
   Genesis,
   type Json,
+  parseAddress,
   Receipt,
   SigningKey,
   VerificationError,
   Verifier,
 } from '../src/index.js';
 import { DEBIT_CHAIN } from '../src/client/entries.js';
-import { GrantEvidence, StateOpening } from '../src/protocol/channel-types.js';
+import { GrantEvidence, Inclusion, StateOpening } from '../src/protocol/channel-types.js';
 import { computeGrantId } from '../src/protocol/grant-rules.js';
-import { GrantRevocation, GrantRevocationTerms, GrantTerms } from '../src/protocol/grant-types.js';
+import {
+  GrantRevocation,
+  GrantRevocationTerms,
+  GrantTerms,
+  PolicyOrder,
+  PolicyTerms,
+} from '../src/protocol/grant-types.js';
 import { computeTransferId, hashState } from '../src/protocol/hashes.js';
-import { encodeMessage, Tag } from '../src/protocol/messages.js';
-import { buildTransfer, signTransfer } from '../src/protocol/signing.js';
+import { encodeMessage, hashMessage, Tag } from '../src/protocol/messages.js';
+import { buildTransfer, Revocation, signTransfer } from '../src/protocol/signing.js';
 import { verifyAuthorization } from '../src/wallet/devices.js';
 import { listMutations, readJson } from './support/fixtures.js';
 
+type OrderName = 'grant_revocation' | 'key_revocation' | 'policy_order';
+
 const vectors = readJson('test-vectors/grants.json') as Record<
-  'genesis' | 'device_authorization' | 'grant_evidence' | 'grant_revocation',
+  'genesis' | 'device_authorization' | 'grant_evidence' | OrderName | `${OrderName}_inclusion`,
   Json
 > &
   Record<
-    'owner_seed' | 'device_seed' | 'grant_message' | 'grant_id' | 'compact_page_of_valid_cases',
+    | 'owner_seed'
+    | 'device_seed'
+    | 'grant_message'
+    | 'grant_id'
+    | 'policy_hash'
+    | 'compact_page_of_valid_cases',
     string
   > & {
     cases: { name: string; valid: boolean; id: string; opening: Json; receipt: Json; encoding: string }[];
@@ -77,6 +92,32 @@ test("accepts a grant's evidence and an authorization, and no change of their gr
     await assert.rejects(async () => verifier.verifyGrant(GrantEvidence.fromJson(json)), path);
   for (const [path, json] of listMutations(vectors.device_authorization))
     await assert.rejects(verify(json), path);
+});
+
+test('accepts the proof of each order, and no change of either', async () => {
+  const policy = PolicyOrder.fromJson(vectors.policy_order).terms;
+  assert.equal(hashMessage(Tag.POLICY_ORDER, PolicyTerms, policy), vectors.policy_hash);
+  const parsers: [OrderName, number, (json: Json) => BlockEntry][] = [
+    [
+      'grant_revocation',
+      0,
+      (json) => ({ type: 'grant_revoked', revocation: GrantRevocation.fromJson(json) }),
+    ],
+    ['key_revocation', 0, (json) => ({ type: 'delegate_revoked', revocation: Revocation.fromJson(json) })],
+    [
+      'policy_order',
+      parseAddress(policy.channel).zone,
+      (json) => ({ type: 'policy_set', order: PolicyOrder.fromJson(json) }),
+    ],
+  ];
+  for (const [name, zone, parseEntry] of parsers) {
+    const [order, proof] = [vectors[name], vectors[`${name}_inclusion`]];
+    const verify = async (orderJson: Json, proofJson: Json) =>
+      verifier.verifyEntry(zone, parseEntry(orderJson), Inclusion.fromJson(proofJson));
+    await verify(order, proof);
+    for (const [path, json] of listMutations(order)) await assert.rejects(verify(json, proof), name + path);
+    for (const [path, json] of listMutations(proof)) await assert.rejects(verify(order, json), name + path);
+  }
 });
 
 test('expands a compact page with grants and splits', () => {

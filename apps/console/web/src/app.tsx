@@ -32,7 +32,7 @@ const getHash = (title: string) => `#${title.toLowerCase()}`;
 export function App({ network }: { network: Network }) {
   const overview = usePoll(() => fetchOverview(network), 2000);
   const audit = usePoll(() => fetchAudit(network), 4000);
-  const hash = useLocationHash();
+  const [hash, query] = useLocationHash().split(/\?(.*)/);
   const operatorPages: Pages = network.hasSupport
     ? { ...OPERATOR_PAGES, Support: SupportPage }
     : OPERATOR_PAGES;
@@ -84,7 +84,7 @@ export function App({ network }: { network: Network }) {
           </Notice>
         )}
         {overview.value && overview.value.nodes.length > 0 ? (
-          <Page network={network} overview={overview.value} audit={audit} />
+          <Page key={query} network={network} overview={overview.value} audit={audit} query={query} />
         ) : (
           <p class="muted">Reading the nodes…</p>
         )}

@@ -4,6 +4,7 @@ const LOCALE = 'en-US';
 const COUNT_FORMAT = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
 const COMPACT_FORMAT = new Intl.NumberFormat(LOCALE, { notation: 'compact', maximumFractionDigits: 1 });
 const TIME_FORMAT = new Intl.DateTimeFormat(LOCALE, { timeStyle: 'medium', hourCycle: 'h23' });
+const DATE_FORMAT = new Intl.DateTimeFormat(LOCALE, { dateStyle: 'medium' });
 const DATE_TIME_FORMAT = new Intl.DateTimeFormat(LOCALE, {
   dateStyle: 'medium',
   timeStyle: 'medium',
@@ -17,6 +18,7 @@ export const formatCount = (count: number | bigint | undefined) =>
   count === undefined ? NO_VALUE : COUNT_FORMAT.format(count);
 export const formatCompact = (value: number) => COMPACT_FORMAT.format(value);
 export const formatTime = (time: number | Date) => TIME_FORMAT.format(time);
+export const formatDate = (time: number | Date) => DATE_FORMAT.format(time);
 export const formatDateTime = (time: number | Date) => DATE_TIME_FORMAT.format(time);
 export const formatPercent = (fraction: number | undefined) =>
   fraction === undefined ? NO_VALUE : `${(100 * fraction).toFixed(1)}%`;

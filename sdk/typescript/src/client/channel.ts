@@ -142,7 +142,7 @@ export class Channel {
     return view;
   }
 
-  /** Returns the zone's unsigned list of the channel's devices, with its policy. */
+  /** Returns the zone's unsigned list of the channel's devices, mandates and holds, with its policy. */
   async listGrants(options: CallOptions = {}): Promise<GrantList> {
     const { zone } = parseAddress(this.address);
     if (this.network.isKnownSealed(zone)) throw new ZoneSealedError(zone);

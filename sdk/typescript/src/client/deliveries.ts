@@ -18,7 +18,8 @@ const hasSeal = (head: LedgerHead, ledgerHeight = getHeight(head)): boolean =>
 /** Returns the deposit `credit` with the sender and the reference of the transfer that it delivers. */
 export function addTerms(credit: Credit, terms: Transfer): Credit {
   requireEqual("the delivered transfer's id", computeTransferId(terms), credit.id);
-  return { ...credit, sender: terms.sender, reference: terms.reference };
+  const { sender, reference, split } = terms;
+  return { ...credit, sender, reference, ...(split && { split }) };
 }
 
 /**

@@ -3,7 +3,7 @@ import type { Address } from '../encoding/address.js';
 import { type Codec, decodeVersioned } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 import { CreditPage, StatePage } from '../protocol/api-types.js';
-import { CreditRecord, type Receipt, StateRecord } from '../protocol/channel-types.js';
+import { CreditRecord, type Receipt, type SplitMember, StateRecord } from '../protocol/channel-types.js';
 import { expandCreditPage, expandStatePage } from '../protocol/compact-page.js';
 import { hashCreditState } from '../protocol/hashes.js';
 import type { Verifier } from '../protocol/verifier.js';
@@ -17,6 +17,8 @@ export interface ChainEntry {
   readonly amount: bigint;
   readonly time: Date;
   readonly reference?: string;
+  /** Present if it is one part of a split. */
+  readonly split?: SplitMember;
   /** Present for a final payment. */
   readonly receipt?: Receipt;
   /** Present for a pending debit: whether it may already be final, since its recipient's zone has not said otherwise. */
@@ -63,7 +65,7 @@ export const DEBIT_CHAIN: ChainFormat<StateRecord, Debit> = {
   decodePage: (body) => decodeVersioned(StatePage, expandStatePage(body)),
   async verifyRecord(verifier, record) {
     const { debit } = record.state;
-    const { sequence, sender, recipient, amount, reference, nextStateHash, priorStateHash } =
+    const { sequence, sender, recipient, amount, reference, nextStateHash, priorStateHash, split } =
       debit.transfer.terms;
     return {
       sequence,
@@ -74,6 +76,7 @@ export const DEBIT_CHAIN: ChainFormat<StateRecord, Debit> = {
       recipient,
       amount,
       reference,
+      ...(split && { split }),
       time: new Date(Number(debit.inclusion.block.header.time)),
       receipt: record.credit && { debit, credit: record.credit },
       stateHash: nextStateHash,
@@ -110,6 +113,7 @@ export const CREDIT_CHAIN: ChainFormat<CreditRecord, Credit> = {
       sender: debit?.transfer.terms.sender,
       amount: state.amount,
       reference: debit?.transfer.terms.reference,
+      ...(debit?.transfer.terms.split && { split: debit.transfer.terms.split }),
       time: new Date(Number(inclusion.block.header.time)),
       receipt: buildReceipt(record, creditStateHash),
       stateHash: creditStateHash,

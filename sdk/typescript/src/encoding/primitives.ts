@@ -108,3 +108,19 @@ export function createHexCodec(byteCount: number): Codec<Hex> {
 export const hash = createHexCodec(32);
 export const publicKey = hash;
 export const signature = createHexCodec(64);
+
+const checkByteString = (value: unknown): Hex =>
+  typeof value === 'string' && value.length % 2 === 0 && /^[0-9a-f]*$/.test(value)
+    ? value
+    : rejectValue('bytes in hexadecimal', value);
+
+/** Bytes of any length. */
+export const byteString: Codec<Hex> = {
+  write(writer, value) {
+    writer.writeUint32(value.length / 2);
+    writer.writeBytes(hexToBytes(checkByteString(value)));
+  },
+  read: (reader) => encodeHex(reader.readBytes(reader.readUint32())),
+  toJson: checkByteString,
+  fromJson: checkByteString,
+};

@@ -42,3 +42,6 @@ export function formatAmount(amount: bigint, { decimals }: Currency): string {
   const fraction = decimals === 0 ? '' : `.${digits.slice(-decimals)}`;
   return `${amount < 0n ? '-' : ''}${digits.slice(0, digits.length - decimals)}${fraction}`;
 }
+
+export const formatMoney = (amount: bigint, currency: Currency): string =>
+  `${formatAmount(amount, currency)} ${currency.code}`;

@@ -11,7 +11,7 @@ import {
   union,
   type ValueOf,
 } from '../encoding/codec.js';
-import { bool, hash, type Hex, int128, publicKey, u32, u64 } from '../encoding/primitives.js';
+import { bool, hash, type Hex, int128, u32, u64 } from '../encoding/primitives.js';
 import { requireEqual } from '../errors.js';
 import {
   Books,
@@ -83,7 +83,7 @@ export const BlockEntry = union(
     state_digest: struct({ rulesVersion: u32, digest: hash }),
     delegate_revoked: struct({ revocation: Revocation }),
     granted: struct({ grants: GrantChain }),
-    grant_revoked: struct({ revocation: GrantRevocation, device: optional(publicKey) }),
+    grant_revoked: struct({ revocation: GrantRevocation }),
     policy_set: struct({ order: PolicyOrder }),
   },
   {

@@ -26,6 +26,7 @@ import {
 import { GrantChain } from './grant-types.js';
 import { Tag } from './messages.js';
 
+export const MAX_TRANSFER_LIFETIME_MILLIS = 30_000n;
 export const MAX_REFERENCE_BYTES = 128;
 export const referenceText = createStringCodec(MAX_REFERENCE_BYTES);
 
@@ -49,11 +50,14 @@ export const transferPrefixFields = {
 };
 export const transferSuffixFields = { expiresAt: u64, reference: referenceText };
 
+export const SplitMember = struct({ index: u32, count: u32, hash });
+export type SplitMember = ValueOf<typeof SplitMember>;
+
 /** A transfer or a state has this version if it has a `grantId` or a `split`. */
 export const EXTENDED_VERSION = 2;
 export const transferExtensionFields = {
   grantId: optional(hash),
-  split: optional(struct({ index: u32, count: u32, hash })),
+  split: optional(SplitMember),
 };
 
 const plainFields = { ...transferPrefixFields, nextStateHash: hash, ...transferSuffixFields };
@@ -170,6 +174,9 @@ export const StateRecord = struct({
   credit: optional(Countersignature),
 });
 export type StateRecord = ValueOf<typeof StateRecord>;
+
+/** What a payee can know of a `StateRecord`: all but its opening. */
+export type PaymentEvidence = Omit<StateRecord, 'state'> & { readonly debit: DebitEvidence };
 
 export const CreditOpening = struct({
   creditSequence: u64,

@@ -6,9 +6,9 @@ import { requireEqual, requireEvidence } from '../errors.js';
 import type { SignedTransfer, Transfer } from './channel-types.js';
 import { type Grant, type GrantChain, GrantTerms } from './grant-types.js';
 import { encodeMessage, hashMessage, Tag } from './messages.js';
+import { formatMemberReference, MAX_SPLIT_PARTS } from './split.js';
 
-const MAX_HOLD_MILLIS = 30n * 24n * 3_600_000n;
-const MAX_SPLIT_PARTS = 16;
+export const MAX_HOLD_MILLIS = 30n * 24n * 3_600_000n;
 
 export interface SignedMessage {
   readonly key: Hex;
@@ -17,6 +17,12 @@ export interface SignedMessage {
 }
 
 export const computeGrantId = (terms: GrantTerms): Hex => hashMessage(Tag.GRANT, GrantTerms, terms);
+
+/** Returns the most that one transfer may pay. */
+export function computePaymentLimit({ grant, device = grant }: GrantChain): bigint {
+  const [own, inherited] = [grant.terms.limits.paymentLimit, device.terms.limits.paymentLimit];
+  return own < inherited ? own : inherited;
+}
 
 /** Checks all of `grants` but its signatures, and returns those. */
 export function listGrantSignatures({ grant, device }: GrantChain): SignedMessage[] {
@@ -49,12 +55,8 @@ export function findTransferSigner({ terms, grants }: SignedTransfer): Hex {
   const grant = grants.grant.terms;
   requireEqual("the grant's network_id", grant.networkId, terms.networkId);
   requireEqual("the grant's channel", grant.channel, terms.sender);
-  for (const { limits } of [grant, grants.device?.terms ?? grant]) {
-    requireEvidence(
-      terms.amount <= limits.paymentLimit,
-      `amount ${terms.amount} is above the payment_limit ${limits.paymentLimit}`,
-    );
-  }
+  const limit = computePaymentLimit(grants);
+  requireEvidence(terms.amount <= limit, `amount ${terms.amount} is above the payment_limit ${limit}`);
   if (grant.kind !== 'device') {
     requireEqual("the transfer's recipient", terms.recipient, grant.recipient);
     requireEvidence(terms.split === undefined, `a transfer under a ${grant.kind} has a split`);
@@ -64,12 +66,12 @@ export function findTransferSigner({ terms, grants }: SignedTransfer): Hex {
 
 function checkSplit({ split, reference }: Transfer): void {
   if (!split) return;
-  const { index, count, hash } = split;
+  const { index, count } = split;
   requireEvidence(
     count >= 2 && count <= MAX_SPLIT_PARTS && index < count,
     `the split has index ${index} and count ${count}, expected 2 to ${MAX_SPLIT_PARTS} parts`,
   );
-  if (index > 0) requireEqual("the split's reference", reference, `split:${hash}:${index}`);
+  if (index > 0) requireEqual("the split's reference", reference, formatMemberReference(split));
 }
 
 function checkTerms(terms: GrantTerms): void {

@@ -59,6 +59,8 @@ export const PolicyTerms = struct({
   networkId: hash,
   channel: address,
   number: positiveU64,
+  priorHash: hash,
+  nonce: hash,
   signer: publicKey,
   frozen: bool,
   limits: optional(Limits),

@@ -7,7 +7,6 @@ import { hash, type Hex, int128, u64 } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
 import {
   Books,
-  Checkpoint,
   CreditState,
   EXTENDED_VERSION,
   type Inclusion,
@@ -20,12 +19,9 @@ import {
   transferPrefixFields,
   transferSuffixFields,
 } from './channel-types.js';
-import { GrantChain } from './grant-types.js';
 import { Genesis } from './ledger-types.js';
 import { hashBytes, hashMessage, Tag } from './messages.js';
 
-const CHECKPOINT_VARIANT = 8;
-const GRANTED_VARIANT = 18;
 const TITLE_NODE_VERSION = 2;
 
 const stateFields = { ...transferPrefixFields, ...transferSuffixFields, opening: StateOpening };
@@ -62,12 +58,6 @@ export const hashCreditLeaf = (id: Hex, creditStateHash: Hex): Hex =>
 
 export const hashRefusalLeaf = (id: Hex, reason: RefusalReason): Hex =>
   hashMessage(Tag.REFUSAL_LEAF, RefusalLeaf, { id, reason });
-
-export const hashCheckpointLeaf = (checkpoint: Checkpoint): Hex =>
-  hashBytes(encode(Checkpoint, checkpoint, [Tag.ENTRY_LEAF, FORMAT_VERSION, CHECKPOINT_VARIANT]));
-
-export const hashGrantLeaf = (grants: GrantChain): Hex =>
-  hashBytes(encode(GrantChain, grants, [Tag.ENTRY_LEAF, FORMAT_VERSION, GRANTED_VARIANT]));
 
 const merkleNodeMessage = new Uint8Array(66);
 merkleNodeMessage.set([Tag.MERKLE_NODE, FORMAT_VERSION]);

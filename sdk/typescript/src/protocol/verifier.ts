@@ -10,6 +10,7 @@ import {
   checkCheckpoint,
   checkCompleteness,
 } from './audit.js';
+import { type BlockEntry, hashEntryLeaf } from './block-types.js';
 import {
   BlockHeader,
   type Books,
@@ -19,6 +20,8 @@ import {
   type DebitEvidence,
   type GrantEvidence,
   type Inclusion,
+  MAX_TRANSFER_LIFETIME_MILLIS,
+  type PaymentEvidence,
   type Receipt,
   type Refusal,
   type SignedHeader,
@@ -26,26 +29,26 @@ import {
   type TitleProof,
   Transfer,
 } from './channel-types.js';
+import { type DrawRequest, type UnpaidDraw, UnpaidDrawTerms } from './draw-types.js';
 import { verifySignature } from './ed25519.js';
 import { verifyAttestations } from './exit-attestations.js';
-import { findTransferSigner, listGrantSignatures } from './grant-rules.js';
+import { computeGrantId, findTransferSigner, listGrantSignatures } from './grant-rules.js';
 import type { GrantChain } from './grant-types.js';
 import {
   computeMerkleRoot,
   computeTitlesRoot,
   computeTransferId,
   hashBooks,
-  hashCheckpointLeaf,
   hashCreditLeaf,
   hashCreditState,
   hashDebitLeaf,
-  hashGrantLeaf,
   hashRefusalLeaf,
   hashState,
 } from './hashes.js';
 import type { AuditProof, Genesis, LedgerHead } from './ledger-types.js';
 import { encodeMessage, hashBytes, Tag } from './messages.js';
 import { type SearchQuery, SearchTerms, type SignedSearch } from './signed-search.js';
+import { isMemberOf, type SplitReceipt } from './split.js';
 import { type FetchLedgerHead, type RefreshOptions, ZoneKeys } from './zone-keys.js';
 
 /** Verifies evidence against a genesis. Each method rejects with a `VerificationError`. */
@@ -89,6 +92,16 @@ export class Verifier {
     return id;
   }
 
+  /** Proves that the sender's zone debited every part of `split`, and that one has arrived. Returns that one's id. */
+  async verifySplitReceipt({ split, receipt }: SplitReceipt): Promise<Hex> {
+    const id = await this.verifyReceipt(receipt);
+    requireEvidence(
+      isMemberOf(split, receipt.debit.transfer.terms),
+      `transfer ${id} is not a part of the split`,
+    );
+    return id;
+  }
+
   /** Proves that the sender and its zone signed the transfer. Returns its id. */
   async verifyDebit({ transfer, linkSequence, inclusion }: DebitEvidence): Promise<Hex> {
     const { terms, signature, grants } = transfer;
@@ -110,7 +123,46 @@ export class Verifier {
     const { networkId, channel } = grants.grant.terms;
     requireEqual("the grant's network_id", networkId, this.networkId);
     await this.#verifyGrantSignatures(grants);
-    await this.#verifyInclusion(parseAddress(channel).zone, hashGrantLeaf(grants), inclusion);
+    await this.verifyEntry(parseAddress(channel).zone, { type: 'granted', grants }, inclusion);
+  }
+
+  /** Proves that `zone` has logged `entry`, such as a revocation or a policy order. */
+  async verifyEntry(zone: number, entry: BlockEntry, inclusion: Inclusion): Promise<void> {
+    await this.#verifyInclusion(zone, hashEntryLeaf(entry), inclusion);
+  }
+
+  /** Proves that `terms` is the transfer of `request`, and that the zone found no earlier one after it was sent. */
+  async verifyUnpaidDraw(
+    { grants, amount, reference, nonce }: DrawRequest,
+    { terms, blockTime, proof }: UnpaidDraw,
+  ): Promise<void> {
+    const { channel: sender, recipient = '' } = grants.grant.terms;
+    const grantId = computeGrantId(grants.grant.terms);
+    const expected = {
+      networkId: this.networkId,
+      sender,
+      recipient,
+      amount,
+      reference,
+      grantId,
+      split: undefined,
+    };
+    const transferId = computeTransferId(terms);
+    requireEqual("the id of the draw's terms", transferId, computeTransferId({ ...terms, ...expected }));
+    requireEvidence(
+      terms.expiresAt <= blockTime + MAX_TRANSFER_LIFETIME_MILLIS,
+      `the draw's expires_at ${terms.expiresAt} is too far after block_time ${blockTime}`,
+    );
+    const message = encodeMessage(Tag.PREPARED_DRAW, UnpaidDrawTerms, { transferId, blockTime, nonce });
+    const { zone } = parseAddress(sender);
+    requireEvidence(
+      await verifySignature(
+        await this.#zoneKeys.findCurrentKey(zone, proof.generation),
+        message,
+        proof.signature,
+      ),
+      `zone ${zone} has not signed the terms of draw ${transferId}`,
+    );
   }
 
   /** Proves that the sender's zone will never sign `transfer`. */
@@ -150,6 +202,12 @@ export class Verifier {
   async verifyStateRecord({ state: { debit, opening }, status, credit }: StateRecord): Promise<Hex> {
     const { terms } = debit.transfer;
     requireEqual('next_state_hash', terms.nextStateHash, hashState(terms, opening));
+    return this.verifyPayment({ debit, status, credit });
+  }
+
+  /** Verifies a debit and what its status claims. Returns its transfer's id. */
+  async verifyPayment({ debit, status, credit }: PaymentEvidence): Promise<Hex> {
+    const { terms } = debit.transfer;
     const [senderZone, recipientZone] = [parseAddress(terms.sender).zone, parseAddress(terms.recipient).zone];
     const isByLedger = status === 'reclaimed' || status === 'delivered';
     requireEvidence(
@@ -255,7 +313,11 @@ export class Verifier {
 
   async #verifyCheckpoint(zone: number, { block, checkpoint }: CheckpointEvidence): Promise<void> {
     requireEqual("the checkpoint's entry_count", block.header.entryCount, 1);
-    requireEqual("the checkpoint's hash", hashCheckpointLeaf(checkpoint), block.header.entriesRoot);
+    requireEqual(
+      "the checkpoint's hash",
+      hashEntryLeaf({ type: 'checkpoint', ...checkpoint }),
+      block.header.entriesRoot,
+    );
     await this.#verifyBooks(zone, block, checkpoint.books);
   }
 

@@ -10,9 +10,10 @@ import { InputError } from '../errors.js';
 import { FeedPage } from '../protocol/block-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import { type ActivePolicy, PolicyOrder, PolicyTerms, PolicyView } from '../protocol/grant-types.js';
-import { encodeMessage, Tag } from '../protocol/messages.js';
-import { signServiceToken } from '../protocol/signing.js';
-import { checkLimits, type LimitParams, postOrder } from '../wallet/grant-orders.js';
+import { ZERO_HASH } from '../protocol/hashes.js';
+import { encodeMessage, hashMessage, Tag } from '../protocol/messages.js';
+import { generateRandomHex, signServiceToken } from '../protocol/signing.js';
+import { checkLimits, type LimitParams, logOrder } from '../wallet/grant-orders.js';
 import { checkBlocks, type FeedBlock, FeedCursor, FeedSource } from './feed.js';
 
 /** Half of the 10 minutes that nodes allow, so that the clock may be off in either direction. */
@@ -88,6 +89,8 @@ export class ServiceClient {
           networkId: network.verifier.networkId,
           channel: parseChannel(channel).address,
           number: (prior?.number ?? 0n) + 1n,
+          priorHash: prior ? hashMessage(Tag.POLICY_ORDER, PolicyTerms, prior) : ZERO_HASH,
+          nonce: generateRandomHex(32),
           signer: this.#key.publicKey,
           frozen: prior?.frozen ?? false,
           limits: prior?.limits,
@@ -95,8 +98,9 @@ export class ServiceClient {
         };
         const signature = await this.#key.sign(encodeMessage(Tag.POLICY_ORDER, PolicyTerms, terms));
         try {
-          const order = PolicyOrder.toJson({ terms, signature });
-          await postOrder(network, { channel, path: '/v1/policy-orders', order }, PolicyOrder, signal);
+          const order = { terms, signature };
+          const request = { channel, path: '/v1/policy-orders', order: PolicyOrder.toJson(order) };
+          await logOrder(network, request, { type: 'policy_set', order }, signal);
           return terms;
         } catch (error) {
           if (!hasErrorCode(error, 'order_rejected')) throw error;

@@ -1,12 +1,16 @@
 import { findMaximum } from '../client/channel.js';
 import type { Hex } from '../encoding/primitives.js';
 import type { ChannelView } from '../protocol/api-types.js';
-import type { StateRecord, Submission, Transfer } from '../protocol/channel-types.js';
+import {
+  MAX_TRANSFER_LIFETIME_MILLIS,
+  type StateRecord,
+  type Submission,
+  type Transfer,
+} from '../protocol/channel-types.js';
 import { formatPaymentKey } from './references.js';
 
 /** A view's `zone_time` is at most this far ahead of the zone's last block, and so of its next one. */
 const ZONE_TIME_LEAD_MILLIS = 10_000n;
-const MAX_TRANSFER_LIFETIME_MILLIS = 30_000n;
 /** The zone has not reported its time since the restore. */
 export const UNKNOWN_EXPIRY = 0n;
 export const LOST_TRANSFER_MESSAGE =

@@ -2,13 +2,14 @@ import { computeBalance, findMaximum, mergeTotals } from '../client/channel.js';
 import type { Debit } from '../client/entries.js';
 import { mapConcurrently } from '../concurrency.js';
 import { describeValue, InputError, ReferenceConflictError } from '../errors.js';
-import { formatAmount } from '../merchant/amounts.js';
-import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
+import { formatMoney } from '../merchant/amounts.js';
+import type { ChannelEvidence, StateRecord, Transfer } from '../protocol/channel-types.js';
 import { computeGrantId } from '../protocol/grant-rules.js';
 import type { GrantTerms } from '../protocol/grant-types.js';
 import { hashInitialState } from '../protocol/hashes.js';
 import type { Currency } from '../protocol/ledger-types.js';
 import { buildTransfer, type UnsignedSubmission } from '../protocol/signing.js';
+import type { MemberTerms } from '../protocol/split.js';
 import type { PaymentCall } from './payment-call.js';
 import type { PaymentLookup } from './payment-lookup.js';
 import type { AbandonReason } from './payment.js';
@@ -21,9 +22,12 @@ const TRANSFER_LIFETIME_MILLIS = 20_000n;
 /** After this long without an answer, the wallet reads before it signs, so that offline it sends nothing. */
 const MAX_HEAD_AGE_MILLIS = 1000;
 
+export const MAX_BATCH_SIZE = 512;
+
 export interface BatchPlan {
   readonly duplicates: { call: PaymentCall; debit: Debit }[];
   readonly abandoned: { call: PaymentCall; reason: AbandonReason }[];
+  /** One for each call, or for each part of its split. */
   readonly transfers: { call: PaymentCall; unsigned: UnsignedSubmission }[];
   /** The first call whose result depends on the outcomes of `transfers`, and all later ones. */
   deferred: readonly PaymentCall[];
@@ -73,11 +77,13 @@ export class BatchPlanner {
     this.#head.confirmedAt = Date.now();
   }
 
-  /** Returns the error for a repeat of a payment of `amount`, if the call asks for another amount. */
-  findConflict({ request }: PaymentCall, amount: bigint): ReferenceConflictError | undefined {
-    if (amount === request.amount) return undefined;
-    const formatMoney = (value: bigint) => `${formatAmount(value, this.currency)} ${this.currency.code}`;
-    return new ReferenceConflictError(request.reference, formatMoney(amount), formatMoney(request.amount));
+  /** Returns the error for a repeat of the payment that `earlier` begins, if the call has another amount or split. */
+  findConflict({ request, members }: PaymentCall, earlier: Transfer): ReferenceConflictError | undefined {
+    const first = members[0] as MemberTerms;
+    if (earlier.amount === first.amount && earlier.split?.hash === first.split?.hash) return undefined;
+    const describe = ({ amount, split }: MemberTerms) =>
+      `${formatMoney(amount, this.currency)}${split ? ` in split ${split.hash.slice(0, 8)}` : ''}`;
+    return new ReferenceConflictError(request.reference, describe(earlier), describe(first));
   }
 
   async planBatch(calls: readonly PaymentCall[], signal: AbortSignal): Promise<BatchPlan> {
@@ -188,16 +194,17 @@ export class BatchPlanner {
 
     for (const [index, call] of calls.entries()) {
       if (call.isSettled) continue;
-      const { recipient, amount, reference, refundOf, expiresAt: invoiceExpiry } = call.request;
+      const { recipient, amount, refundOf, expiresAt: invoiceExpiry } = call.request;
       // A batch has one transfer per reference and per refunded payment, so the checks stay exact.
       const batchKey = refundOf ? recipient + refundOf.id : call.key;
       const isFunded = amount <= computeBalance(totals);
-      if (batchKeys.has(batchKey) || (!isFunded && plan.transfers.length > 0)) {
+      const isFull = plan.transfers.length + call.members.length > MAX_BATCH_SIZE;
+      if (isFull || batchKeys.has(batchKey) || (!isFunded && plan.transfers.length > 0)) {
         plan.deferred = calls.slice(index);
         break;
       }
       const [earlierAttempt] = this.state.attempts.listSent(call.key);
-      const conflict = earlierAttempt && this.findConflict(call, earlierAttempt.terms.amount);
+      const conflict = earlierAttempt && this.findConflict(call, earlierAttempt.terms);
       if (conflict) {
         call.reject(conflict);
       } else if (head.isExiting) {
@@ -219,25 +226,15 @@ export class BatchPlanner {
           invoiceExpiry !== undefined && invoiceExpiry < lifetimeEnd ? invoiceExpiry : lifetimeEnd,
           minExpiry,
         );
-        totals = { ...totals, debitTotal: totals.debitTotal + amount };
-        sequence++;
-        const unsigned = buildTransfer(
-          {
-            networkId,
-            sender,
-            recipient,
-            amount,
-            sequence,
-            priorStateHash,
-            expiresAt,
-            reference,
-            ...extension,
-          },
-          totals,
-        );
-        priorStateHash = unsigned.terms.nextStateHash;
+        for (const member of call.members) {
+          totals = { ...totals, debitTotal: totals.debitTotal + member.amount };
+          sequence++;
+          const terms = { networkId, sender, sequence, priorStateHash, expiresAt, ...member, ...extension };
+          const unsigned = buildTransfer(terms, totals);
+          priorStateHash = unsigned.terms.nextStateHash;
+          plan.transfers.push({ call, unsigned });
+        }
         batchKeys.add(batchKey);
-        plan.transfers.push({ call, unsigned });
       }
     }
     return plan;

@@ -1,16 +1,18 @@
 import { type Chain, MAX_PAGE_SIZE } from '../client/chain.js';
 import { runWithDeadline, sleep } from '../client/deadline.js';
 import type { Debit } from '../client/entries.js';
-import { requireEqual, TimeoutError, ZoneSealedError } from '../errors.js';
+import { TimeoutError, ZoneSealedError } from '../errors.js';
 import type { StateRecord, Transfer } from '../protocol/channel-types.js';
 import { WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { PaymentCall } from './payment-call.js';
+import { listPaymentSequences, requireSamePayment } from './split-payment.js';
 
 const POLL_INTERVAL_MILLIS = 100;
 
 interface Watch {
   readonly call: PaymentCall;
   readonly sequence: bigint;
+  /** The payment's first transfer. */
   readonly terms: Transfer;
 }
 
@@ -31,7 +33,7 @@ export class FinalityWatcher {
 
   watchRecord(call: PaymentCall, record: StateRecord): void {
     const { terms } = record.state.debit.transfer;
-    this.#watches.push({ call, terms, sequence: terms.sequence });
+    for (const sequence of listPaymentSequences(terms)) this.#watches.push({ call, terms, sequence });
     if (!this.#isPolling) void this.#pollUntilSettled();
   }
 
@@ -67,7 +69,7 @@ export class FinalityWatcher {
       }
       const debit = entries[Number(sequence - from)];
       if (!debit) continue;
-      requireEqual(`the hash of state ${sequence}`, debit.stateHash, terms.nextStateHash);
+      requireSamePayment(terms, debit);
       call.acceptRecord(debit.record, debit.id);
     }
   }

@@ -1,9 +1,13 @@
 // What the orders for grants and policies share: their limits, and their submission.
+import { verifyWhenConfirmed } from '../client/confirmation.js';
 import type { Network } from '../client/network.js';
+import type { NodeGroup } from '../client/node-group.js';
 import { type Address, parseAddress } from '../encoding/address.js';
 import { checkField, type Codec, type Json } from '../encoding/codec.js';
 import { positiveU64 } from '../encoding/primitives.js';
 import { describeValue, InputError } from '../errors.js';
+import type { BlockEntry } from '../protocol/block-types.js';
+import { Inclusion } from '../protocol/channel-types.js';
 import type { Limits } from '../protocol/grant-types.js';
 
 export const DAY_MILLIS = 86_400_000;
@@ -34,14 +38,33 @@ export function checkMillis(field: string, millis: number): bigint {
   return BigInt(millis);
 }
 
-/** Sends `order` to the zone of `channel` until it answers. */
+export interface OrderRequest {
+  readonly channel: Address;
+  readonly path: string;
+  readonly order: Json;
+  /** Default: the zone of `channel`. */
+  readonly nodes?: NodeGroup;
+}
+
+/** Sends an order until it is answered. */
 export function postOrder<T>(
   network: Network,
-  { channel, path, order }: { channel: Address; path: string; order: Json },
+  { channel, path, order, nodes = network.getZone(parseAddress(channel).zone).replicas }: OrderRequest,
   answer: Codec<T>,
   signal: AbortSignal,
 ): Promise<T> {
   const headers = { 'content-type': 'application/json' };
-  const request = { path, headers, body: JSON.stringify(order), signal };
-  return network.getZone(parseAddress(channel).zone).replicas.fetchJson(answer, request);
+  return nodes.fetchJson(answer, { path, headers, body: JSON.stringify(order), signal });
+}
+
+/** Sends an order, and verifies the proof that its zone has logged `entry`. A gateway cannot fake that. */
+export async function logOrder(
+  network: Network,
+  request: OrderRequest,
+  entry: BlockEntry,
+  signal: AbortSignal,
+): Promise<void> {
+  const inclusion = await postOrder(network, request, Inclusion, signal);
+  const { zone } = parseAddress(request.channel);
+  await verifyWhenConfirmed(() => network.answerVerifier.verifyEntry(zone, entry, inclusion), signal);
 }

@@ -59,7 +59,7 @@ export class KeyChannels {
   }
 
   /** Like `getChannel`, with an observer. */
-  createObservedChannel(zone: number, observer: ChannelObserver): Channel {
+  createObservedChannel(zone: number, observer?: ChannelObserver): Channel {
     return new Channel(this.network, { ...this.#getAccess(zone), useWatchtowers: true }, observer);
   }
 

@@ -1,11 +1,19 @@
 import { type CallOptions, Deadline } from '../client/deadline.js';
 import type { Hex } from '../encoding/primitives.js';
 import { StoreError, TimeoutError } from '../errors.js';
-import type { StateRecord } from '../protocol/channel-types.js';
+import type { StateRecord, Transfer } from '../protocol/channel-types.js';
 import { computeTransferId } from '../protocol/hashes.js';
+import { listMemberTerms, type MemberTerms, type Split } from '../protocol/split.js';
 import type { Attempt, Attempts } from './attempts.js';
-import { describeRecord, type PaymentOutcome, type PaymentResult, type PaymentTerms } from './payment.js';
+import {
+  type DebitedPayment,
+  describeRecord,
+  type PaymentOutcome,
+  type PaymentResult,
+  type PaymentTerms,
+} from './payment.js';
 import { formatPaymentKey } from './references.js';
+import { describeSplit } from './split-payment.js';
 
 export interface PaymentRequest extends PaymentTerms {
   /** The reference as the caller wrote it. Absent if it is random, so that no earlier transfer has it. */
@@ -14,12 +22,14 @@ export interface PaymentRequest extends PaymentTerms {
   readonly expiresAt?: bigint;
   /** The refunded payment, whose amount bounds the sum of its refunds. */
   readonly refundOf?: { readonly id: Hex; readonly amount: bigint };
+  /** Divides `amount` among several recipients. */
+  readonly split?: Split;
 }
 
 export interface CallContext {
   readonly attempts: Attempts;
   readonly onSettled: (call: PaymentCall) => void;
-  readonly findConflict: (call: PaymentCall, amount: bigint) => Error | undefined;
+  readonly findConflict: (call: PaymentCall, earlier: Transfer) => Error | undefined;
   readonly getLastFailure: () => Error | undefined;
 }
 
@@ -27,6 +37,8 @@ export interface CallContext {
 export class PaymentCall {
   readonly result: Promise<PaymentResult>;
   readonly key: string;
+  /** What the request determines of its transfer, or of each transfer of its split. */
+  readonly members: readonly MemberTerms[];
   /** The transfers that this call signed. */
   readonly ownAttempts: Attempt[] = [];
   isSettled = false;
@@ -34,6 +46,8 @@ export class PaymentCall {
   cancellation: 'needed' | 'answered' | undefined;
   /** Kept because a resolved attempt leaves the wallet's list, possibly before this call has read its debit. */
   readonly #earlierAttempts: readonly Attempt[];
+  /** By index, the outcomes of the split's transfers. */
+  #parts: [DebitedPayment, ...(DebitedPayment | undefined)[]] | undefined;
   #knownOutcome: PaymentOutcome | undefined;
   #resolve!: (result: PaymentResult) => void;
   #reject!: (error: unknown) => void;
@@ -44,7 +58,9 @@ export class PaymentCall {
     { timeoutMillis, signal }: CallOptions & { timeoutMillis: number },
     private readonly context: CallContext,
   ) {
+    const { recipient, amount, reference, split } = request;
     this.key = formatPaymentKey(request);
+    this.members = split ? listMemberTerms(split) : [{ recipient, amount, reference }];
     this.#earlierAttempts = context.attempts.listSent(this.key);
     this.result = new Promise((resolve, reject) => {
       this.#resolve = resolve;
@@ -59,10 +75,20 @@ export class PaymentCall {
     this.#deadline.signal.addEventListener('abort', onDeadline);
   }
 
-  /** Takes a verified and stored record. A pending one becomes the result only if nothing better follows. */
+  /**
+   * Takes a verified and stored record. A pending one becomes the result only if nothing better follows.
+   * The first transfer of a split precedes the others.
+   */
   acceptRecord(record: StateRecord, id: Hex = computeTransferId(record.state.debit.transfer.terms)): void {
     const duplicate = !this.ownAttempts.some((attempt) => attempt.isTransferOf(record));
-    const outcome = describeRecord(record, duplicate, id);
+    let outcome = describeRecord(record, duplicate, id);
+    if (this.request.split) {
+      const parts = (this.#parts ??= [outcome]);
+      const index = record.state.debit.transfer.terms.split?.index ?? 0;
+      // A poll that began before a part became final may end after it.
+      if ((parts[index]?.status ?? 'pending') === 'pending') parts[index] = outcome;
+      outcome = describeSplit(this.request.split, parts);
+    }
     if (outcome.status === 'pending') this.expectOutcome(outcome);
     else this.settle(outcome);
   }
@@ -76,7 +102,7 @@ export class PaymentCall {
   interrupt(cause: unknown): void {
     // `unknown` would attribute this call's amount to the earlier transfer.
     const [earlier] = this.#knownOutcome ? [] : this.context.attempts.listSent(this.key);
-    const conflict = earlier && this.context.findConflict(this, earlier.terms.amount);
+    const conflict = earlier && this.context.findConflict(this, earlier.terms);
     if (conflict) this.reject(conflict);
     else this.settle(this.#knownOutcome ?? { status: this.mayBePaid() ? 'unknown' : 'not_sent', cause });
   }

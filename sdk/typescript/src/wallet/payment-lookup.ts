@@ -5,7 +5,7 @@ import { type Address, parseAddress } from '../encoding/address.js';
 import type { Hex } from '../encoding/primitives.js';
 import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
 import type { ChannelView } from '../protocol/api-types.js';
-import type { ChannelEvidence, StateRecord } from '../protocol/channel-types.js';
+import type { ChannelEvidence, StateRecord, Transfer } from '../protocol/channel-types.js';
 import { resolveAttempts } from './attempt-resolution.js';
 import { LOST_TRANSFER_MESSAGE, UNKNOWN_EXPIRY } from './attempts.js';
 import { DebitIndex, MIN_SCAN_PAYMENT_COUNT } from './debit-index.js';
@@ -14,6 +14,7 @@ import { type KeyChannels, WATCHTOWER_TIMEOUT_MILLIS } from './key-channels.js';
 import type { OtherChannels } from './other-channels.js';
 import { describeDebit, describeRecord, type PaymentStatus } from './payment.js';
 import { formatPaymentKey, type PaymentKey } from './references.js';
+import { describeSplit, readMembers } from './split-payment.js';
 import { getSequence, type WalletState } from './wallet-state.js';
 
 /** How long a lookup waits for the zone before it also asks the watchtowers. */
@@ -117,6 +118,37 @@ export class PaymentLookup {
       if (cause instanceof ZoneSealedError && this.state.attempts.listSent(key).length === 0) throw cause;
       return { ...payment, status: 'unknown', cause: this.otherChannels.failure ?? cause };
     }
+  }
+
+  /** Returns `status`, or that of the whole split if it describes a split's first transfer. */
+  async expandSplit(status: PaymentStatus, signal: AbortSignal): Promise<PaymentStatus> {
+    if (!('debit' in status)) return status;
+    const { terms } = status.debit.transfer;
+    if (terms.split?.index !== 0) return status;
+    const [first, ...others] = ((await this.findMembers(terms, signal)) ?? []).map(describeDebit);
+    if (first) {
+      const parts = [first, ...others].map(({ recipient, amount }) => ({ recipient, amount }));
+      return describeSplit({ reference: terms.reference, parts }, [first, ...others]);
+    }
+    const split = this.state.findSplit(terms.split.hash);
+    if (split) return describeSplit(split, [status]);
+    const cause = new TimeoutError('it is paid as a split, whose other parts cannot be read now');
+    return { recipient: terms.recipient, reference: terms.reference, status: 'unknown', cause };
+  }
+
+  /** Returns the transfers of the split that `first` begins, if its zone or the watchtowers answer. */
+  async findMembers(first: Transfer, signal: AbortSignal): Promise<Debit[] | undefined> {
+    const isOwn = first.sender === this.state.address;
+    const { zone } = parseAddress(first.sender);
+    const watchtowers = this.keyChannels.createObservedChannel(zone, isOwn ? this.state : undefined);
+    for (const { debits } of isOwn ? [this.channel, watchtowers] : [watchtowers]) {
+      try {
+        return await readMembers(debits, first, { signal, timeoutMillis: WATCHTOWER_TIMEOUT_MILLIS });
+      } catch (error) {
+        if (!(error instanceof TimeoutError || error instanceof ZoneSealedError)) throw error;
+      }
+    }
+    return undefined;
   }
 
   /** Returns the payment's debit if a watchtower or the store proves it. Its absence proves nothing. */

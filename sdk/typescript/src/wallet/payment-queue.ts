@@ -5,13 +5,13 @@ import type { Network } from '../client/network.js';
 import type { NodeGroup } from '../client/node-group.js';
 import { parseAddress } from '../encoding/address.js';
 import type { Hex } from '../encoding/primitives.js';
-import { NereidError, TimeoutError, ZoneSealedError } from '../errors.js';
-import type { StateRecord } from '../protocol/channel-types.js';
+import { NereidError, requireEvidence, TimeoutError, ZoneSealedError } from '../errors.js';
+import type { StateRecord, Transfer } from '../protocol/channel-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
 import type { GrantChain } from '../protocol/grant-types.js';
 import { signTransfer } from '../protocol/signing.js';
 import { Attempt, LOST_TRANSFER_MESSAGE } from './attempts.js';
-import { BatchPlanner } from './batch-planner.js';
+import { BatchPlanner, MAX_BATCH_SIZE } from './batch-planner.js';
 import { cancelEarlierTransfers } from './cancellation.js';
 import { FinalityWatcher } from './finality-watcher.js';
 import type { KeyChannels } from './key-channels.js';
@@ -22,7 +22,6 @@ import { RepeatFinder } from './repeat-finder.js';
 import { type BatchContext, type Decision, submitBatch } from './submit-batch.js';
 import type { WalletState } from './wallet-state.js';
 
-const MAX_BATCH_SIZE = 512;
 const MAX_CALL_COUNT = 100_000;
 const REPLAN_DELAY_MILLIS = 1000;
 const SEAL_CHECK_TIMEOUT_MILLIS = 3000;
@@ -91,7 +90,7 @@ export class PaymentQueue {
     });
     this.#callContext = {
       attempts: state.attempts,
-      findConflict: (call, amount) => this.#planner.findConflict(call, amount),
+      findConflict: (call, earlier) => this.#planner.findConflict(call, earlier),
       getLastFailure: () => this.#replicas.lastFailure ?? lookup.otherChannels.failure,
       onSettled: (call) => {
         this.#unsettledCalls.delete(call);
@@ -196,6 +195,7 @@ export class PaymentQueue {
     for (const { call, attempt } of batch) {
       call.ownAttempts.push(attempt);
       state.attempts.add(attempt);
+      if (call.request.split && attempt.terms.split?.index === 0) state.addSplit(call.request.split);
       if (attempt.terms.sequence === 1n) this.parts.lookup.otherChannels.recordFirstTransfer();
     }
     try {
@@ -266,6 +266,11 @@ export class PaymentQueue {
       this.#completeCall(call, decision.record, decision.id);
       return true;
     }
+    // The zone has signed the split's first transfer, and with it this one.
+    requireEvidence(
+      (attempt.terms.split?.index ?? 0) === 0,
+      `the zone answers ${decision.type} for state ${attempt.terms.sequence}, a part of a split that it has signed`,
+    );
     state.attempts.abandon(attempt);
     if (decision.type === 'rejected') {
       this.#abandonCall(call, { status: 'abandoned', reason: 'rejected', cause: decision.error });
@@ -288,8 +293,9 @@ export class PaymentQueue {
 
   /** Store, then show. */
   #completeCall(call: PaymentCall, record: StateRecord, id?: Hex): void {
-    const { sender, amount } = record.state.debit.transfer.terms;
-    const conflict = this.#planner.findConflict(call, amount);
+    const { terms } = record.state.debit.transfer;
+    const isFirst = !call.request.split || (terms.split?.index ?? 0) === 0;
+    const conflict = isFirst && this.#planner.findConflict(call, terms);
     if (conflict) {
       call.reject(conflict);
       return;
@@ -297,12 +303,21 @@ export class PaymentQueue {
     this.parts.state.save().then(
       () => {
         call.acceptRecord(record, id);
-        if (call.isSettled) return;
-        if (sender === this.parts.state.address) this.#watcher.watchRecord(call, record);
-        else call.interrupt(undefined);
+        if (call.isSettled || !isFirst) return;
+        if (terms.sender === this.parts.state.address) this.#watcher.watchRecord(call, record);
+        else void this.#completeFromOtherZone(call, terms);
       },
       (cause: unknown) => call.settle({ status: 'unknown', cause }),
     );
+  }
+
+  /** A payment from the key's earlier channel is read once, and not watched. */
+  async #completeFromOtherZone(call: PaymentCall, first: Transfer): Promise<void> {
+    const members =
+      first.split &&
+      (await this.parts.lookup.findMembers(first, this.#activity.signal).catch(() => undefined));
+    for (const { record, id } of members ?? []) call.acceptRecord(record, id);
+    call.interrupt(undefined);
   }
 
   #abandonCall(call: PaymentCall, outcome: Abandoned): void {
@@ -326,7 +341,13 @@ export class PaymentQueue {
     const options = { signal: this.#activity.signal, timeoutMillis: SEAL_CHECK_TIMEOUT_MILLIS };
     const sealCheck =
       outcome.reason === 'link_down' &&
-      ignoreTimeout(network.isSealed(parseAddress(call.request.recipient).zone, options));
+      ignoreTimeout(
+        network
+          .isSealed(parseAddress(call.request.recipient).zone, options)
+          .then(() =>
+            call.members.some(({ recipient }) => network.isKnownSealed(parseAddress(recipient).zone)),
+          ),
+      );
     const describeOutcome = (reason: AbandonReason): PaymentOutcome =>
       mayHaveLostTransfer && !REASONS_THAT_EXCLUDE_EARLIER_TRANSFERS.includes(reason)
         ? {

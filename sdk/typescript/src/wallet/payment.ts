@@ -3,6 +3,7 @@ import type { Debit } from '../client/entries.js';
 import type { Hex } from '../encoding/primitives.js';
 import type {
   DebitEvidence,
+  PaymentEvidence,
   Receipt,
   Refusal,
   RefusalReason,
@@ -10,6 +11,7 @@ import type {
   Transfer,
 } from '../protocol/channel-types.js';
 import { computeTransferId } from '../protocol/hashes.js';
+import type { Split } from '../protocol/split.js';
 import type { PaymentKey } from './references.js';
 
 export interface PaymentTerms extends PaymentKey {
@@ -22,6 +24,10 @@ interface Debited {
   readonly debit: DebitEvidence;
   /** True if an earlier call made the payment, and this one moved no money. */
   readonly duplicate: boolean;
+  /** Present for a split. `amount` is then its total, and `id`, `debit` and `receipt` are its first part's. */
+  readonly split?: Split;
+  /** The outcome of each part of `split`. While it is `pending`, some may be missing. */
+  readonly parts?: readonly DebitedPayment[];
 }
 
 type DebitedOutcome =
@@ -40,8 +46,11 @@ type DebitedOutcome =
   /** An earlier release returned the money, because the recipient's zone was sealed. */
   | (Debited & { readonly status: 'reclaimed' });
 
+export type DebitedPayment = PaymentTerms & DebitedOutcome;
+
 export type AbandonReason =
   | RefusalReason
+  | 'grant_ended'
   | 'invoice_expired'
   | 'refund_exceeds_payment'
   | 'recipient_zone_sealed'
@@ -82,18 +91,21 @@ export type PaymentOutcome =
 export type PaymentResult = PaymentTerms & PaymentOutcome;
 
 /** The result of `getPayment`. Only a signed payment has an amount. */
-export type PaymentStatus = (PaymentTerms & DebitedOutcome) | (PaymentKey & (NotFound | Unknown));
+export type PaymentStatus = DebitedPayment | (PaymentKey & (NotFound | Unknown));
 
 export interface UnresolvedPayment extends PaymentTerms {
   readonly status: 'unknown' | 'pending';
 }
 
 /** Describes the payment of a verified `record`. */
-export function describeRecord(
-  { state: { debit }, status, credit }: StateRecord,
+export const describeRecord = (record: StateRecord, duplicate: boolean, id?: Hex): DebitedPayment =>
+  describePayment({ ...record, debit: record.state.debit }, duplicate, id);
+
+export function describePayment(
+  { debit, status, credit }: PaymentEvidence,
   duplicate: boolean,
   id = computeTransferId(debit.transfer.terms),
-): PaymentTerms & DebitedOutcome {
+): DebitedPayment {
   const { recipient, amount, reference } = debit.transfer.terms;
   const payment = { recipient, amount, reference, id, debit, duplicate };
   if (credit) return { ...payment, status: 'final', receipt: { debit, credit } };
@@ -103,11 +115,7 @@ export function describeRecord(
 }
 
 /** Describes an earlier payment that a node has just returned. */
-export function describeDebit({
-  record,
-  id,
-  isFinalityUnknown = true,
-}: Debit): PaymentTerms & DebitedOutcome {
+export function describeDebit({ record, id, isFinalityUnknown = true }: Debit): DebitedPayment {
   const payment = describeRecord(record, true, id);
   return payment.status === 'pending' ? { ...payment, isFinalityUnknown } : payment;
 }

@@ -5,6 +5,7 @@ import { type Address, address, parseAddress } from '../encoding/address.js';
 import { cacheJson, list, optional, parseJson, struct } from '../encoding/codec.js';
 import { bool, hash, type Hex, text, u32, u64 } from '../encoding/primitives.js';
 import { InputError, prefixField, StoreError } from '../errors.js';
+import { StoredDraws } from '../payee/stored-draws.js';
 import {
   ChannelEvidence,
   CreditRecord,
@@ -12,7 +13,9 @@ import {
   StateRecord,
   Submission,
 } from '../protocol/channel-types.js';
+import { Draw } from '../protocol/draw-types.js';
 import { LedgerHead } from '../protocol/ledger-types.js';
+import { hashSplit, Split, sumParts } from '../protocol/split.js';
 import { Attempt, Attempts, UNKNOWN_EXPIRY } from './attempts.js';
 import { CreditSegments, StoredSegment } from './credit-segments.js';
 import { PaidKeys } from './paid-keys.js';
@@ -49,6 +52,8 @@ const Content = struct({
   paidKeys: optional(text),
   zoneTime: optional(ZoneTimeSample),
   foreignSequence: optional(u64),
+  splits: optional(list(Split)),
+  draws: optional(list(cacheJson(Draw))),
   invoices: optional(list(struct({ reference: referenceText, expiresAt: u64 }))),
 });
 
@@ -68,6 +73,7 @@ export class WalletState implements ChannelObserver {
   /** The newest verified head of each chain. */
   evidence: ChannelEvidence = {};
   readonly attempts = new Attempts();
+  readonly draws = new StoredDraws();
   readonly paidKeys = new PaidKeys();
   zoneTime: ZoneTimeSample | undefined;
   /** The last state that this store was not waiting for, and so probably another device's. It signed all later ones. */
@@ -88,6 +94,8 @@ export class WalletState implements ChannelObserver {
   readonly #segments: CreditSegments;
   /** The pending payments and unpaid withdrawals, by sequence. An exit subtracts them, and must file them. */
   readonly #pending = new Map<bigint, StateRecord>();
+  /** By hash, the splits that this store has signed and that have an unresolved transfer. */
+  readonly #splits = new Map<Hex, Split>();
   /** The expiries of the newest invoices, by reference, oldest first. */
   readonly #invoiceExpiries = new Map<string, bigint>();
   #savedDocument: string | undefined;
@@ -247,10 +255,13 @@ export class WalletState implements ChannelObserver {
 
   listUnresolvedPayments(): UnresolvedPayment[] {
     const payments = new Map<string, UnresolvedPayment>();
-    const addPayment = (
-      status: UnresolvedPayment['status'],
-      { terms: { recipient, amount, reference } }: Submission['transfer'],
-    ) => payments.set(formatPaymentKey({ recipient, reference }), { recipient, amount, reference, status });
+    const addPayment = (status: UnresolvedPayment['status'], { terms }: Submission['transfer']) => {
+      const split = terms.split && this.findSplit(terms.split.hash);
+      const { recipient } = split?.parts[0] ?? terms;
+      const { reference } = split ?? terms;
+      const amount = split ? sumParts(split.parts) : terms.amount;
+      payments.set(formatPaymentKey({ recipient, reference }), { recipient, amount, reference, status });
+    };
     for (const { state, submission } of this.attempts.list())
       if (state === 'sent') addPayment('unknown', submission.transfer);
     for (const { state } of this.listPendingRecords()) {
@@ -259,6 +270,25 @@ export class WalletState implements ChannelObserver {
         addPayment('pending', state.debit.transfer);
     }
     return [...payments.values()];
+  }
+
+  /** Keeps `split` for as long as one of its transfers is unresolved. The caller saves. */
+  addSplit(split: Split): void {
+    this.#splits.set(hashSplit(split), split);
+  }
+
+  findSplit(hash: Hex): Split | undefined {
+    return this.#splits.get(hash);
+  }
+
+  #listUnresolvedSplits(): Split[] | undefined {
+    if (this.#splits.size === 0) return undefined;
+    const hashes = new Set([
+      ...this.attempts.list().map(({ terms }) => terms.split?.hash),
+      ...[...this.#pending.values()].map(({ state }) => state.debit.transfer.terms.split?.hash),
+    ]);
+    for (const hash of this.#splits.keys()) if (!hashes.has(hash)) this.#splits.delete(hash);
+    return [...this.#splits.values()];
   }
 
   addInvoice(reference: string, expiresAt: bigint): void {
@@ -329,6 +359,8 @@ export class WalletState implements ChannelObserver {
       paidKeys: this.paidKeys.digests,
       zoneTime: this.zoneTime,
       foreignSequence: this.foreignSequence,
+      draws: this.draws.list(),
+      splits: this.#listUnresolvedSplits(),
       invoices: [...this.#invoiceExpiries].map(([reference, expiresAt]) => ({ reference, expiresAt })),
     });
     return JSON.stringify(Object.assign({}, identity, content));
@@ -362,6 +394,8 @@ export class WalletState implements ChannelObserver {
     this.isFirstTransferSigned = content.isFirstTransferSigned ?? false;
     for (const submission of content.unresolved) this.attempts.add(new Attempt(submission, 'sent'));
     this.addPendingRecords(content.pending ?? []);
+    for (const draw of content.draws ?? []) this.draws.put(draw);
+    for (const split of content.splits ?? []) this.addSplit(split);
     // Earlier versions kept a withdrawal only while it was the latest state.
     if (identity.version < 3 && content.evidence.state?.status === 'withdrawal')
       this.addPendingRecords([content.evidence.state]);

@@ -4,35 +4,33 @@ import { type CallOptions, ignoreTimeout } from '../client/deadline.js';
 import type { Network } from '../client/network.js';
 import { type Address, address, formatAddress, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
-import {
-  createStringCodec,
-  type Hex,
-  positiveU64,
-  publicKey as publicKeyCodec,
-} from '../encoding/primitives.js';
+import { createStringCodec, type Hex, positiveU64 } from '../encoding/primitives.js';
 import { describeValue, InputError, NereidError, ZoneSealedError } from '../errors.js';
 import { getInvoiceState, type InvoiceState } from '../merchant/invoice-state.js';
 import { type Invoice, parseInvoice, signInvoice } from '../merchant/invoice.js';
-import { type Receipt, referenceText } from '../protocol/channel-types.js';
+import { Payee } from '../payee/payee.js';
+import { type GrantEvidence, type Receipt, referenceText } from '../protocol/channel-types.js';
 import type { ExitView } from '../protocol/claims.js';
 import { canSign, type SigningKey, unusedKeys } from '../protocol/ed25519.js';
-import type { ActiveGrant } from '../protocol/grant-types.js';
+import { type ActiveGrant, GrantTerms } from '../protocol/grant-types.js';
 import { computeTransferId } from '../protocol/hashes.js';
 import { type Delegation, generateRandomHex, signDelegation } from '../protocol/signing.js';
+import { createSplit, type SplitPart } from '../protocol/split.js';
 import { resolveAttemptsForExit } from './attempt-resolution.js';
 import { fetchMissingCredits } from './credit-fetcher.js';
 import { depositOnce, type DepositParams, type DepositResult } from './deposit.js';
-import {
-  addDevice,
-  type DeviceAuthorization,
-  type DeviceParams,
-  type DeviceParts,
-  revokeDevice,
-  verifyAuthorization,
-} from './devices.js';
+import { addDevice, type DeviceAuthorization, revokeDevice, verifyAuthorization } from './devices.js';
 import { formatEvidenceFile, importEvidenceFile } from './evidence-file.js';
 import { ChannelExit } from './exit.js';
 import { cancelEarlierTransfers } from './cancellation.js';
+import {
+  type DeviceParams,
+  draftHold,
+  draftMandate,
+  type HoldParams,
+  type MandateParams,
+} from './grant-drafts.js';
+import { issueGrant, type IssuerParts } from './grant-issuer.js';
 import { KeyChannels } from './key-channels.js';
 import { OtherChannels } from './other-channels.js';
 import type { PaymentRequest } from './payment-call.js';
@@ -47,7 +45,7 @@ import {
   formatRefundReference,
   type PaymentKey,
 } from './references.js';
-import { submitRevocation } from './revocation.js';
+import { revokeGrant, submitRevocation } from './revocation.js';
 import type { WalletStore } from './store.js';
 import { WalletState } from './wallet-state.js';
 import { checkUnpaidWithdrawals } from './withdrawals.js';
@@ -75,6 +73,8 @@ export interface WithdrawalParams {
 
 export interface PaymentParams extends WithdrawalParams {
   readonly recipient: Address;
+  /** The parts of `amount` that go to up to 15 other recipients. All are paid, or none. */
+  readonly shares?: readonly SplitPart[];
 }
 
 export interface InvoiceParams {
@@ -82,6 +82,8 @@ export interface InvoiceParams {
   /** Unique to this invoice, such as the order number. */
   readonly reference: string;
   readonly description?: string;
+  /** The parts of `amount` that go to up to 15 other recipients, such as a platform's fee. */
+  readonly shares?: readonly SplitPart[];
   /** Default: one hour. */
   readonly expiresInMillis?: number;
 }
@@ -100,8 +102,10 @@ export class Wallet extends Channel {
   readonly zone: number;
   /** The ledger account of the wallet's key, to which `withdraw` and `exit` pay. */
   readonly ledgerAccount: Address;
+  /** Charges the mandates and captures the holds that name this wallet's key. */
+  readonly payee: Payee;
   readonly #key: SigningKey;
-  readonly #isDevice: boolean;
+  readonly #issuer: IssuerParts;
   readonly #state: WalletState;
   readonly #keyChannels: KeyChannels;
   readonly #lookup: PaymentLookup;
@@ -116,7 +120,6 @@ export class Wallet extends Channel {
     this.#closeController = closeController;
     this.zone = parseAddress(state.address).zone;
     this.ledgerAccount = formatAddress(LEDGER_ZONE, parseAddress(state.address).publicKey);
-    this.#isDevice = device !== undefined;
     this.#key = key;
     this.#state = state;
     this.#keyChannels = new KeyChannels(network, key, delegation);
@@ -140,6 +143,8 @@ export class Wallet extends Channel {
       grants: device && { grant: device.grant },
     });
     this.#exit = new ChannelExit(parts);
+    this.#issuer = { ...parts, device: device?.grant, lookup: this.#lookup };
+    this.payee = new Payee({ ...parts, runCall: (options, run) => this.runCall(options, run) });
   }
 
   /** Applications call `Nereid.openWallet`. */
@@ -192,23 +197,25 @@ export class Wallet extends Channel {
 
   /** Pays, and waits for the verified receipt. If it throws, this call moved no money. */
   async pay(
-    { recipient, amount, reference }: PaymentParams,
+    { recipient, amount, reference, shares }: PaymentParams,
     options: CallOptions = {},
   ): Promise<PaymentResult> {
     const canonical = reference === undefined ? generateRandomHex(16) : checkReference(reference);
     return this.#enqueuePayment(
       { recipient, amount, reference: canonical, givenReference: reference },
       options,
+      shares,
     );
   }
 
   /** Verifies an invoice and pays it, once. Show the payer `Nereid.parseInvoice` first. */
   async payInvoice(uri: string, options: CallOptions = {}): Promise<PaymentResult> {
-    const { merchant, amount, reference, expiresAt } = await parseInvoice(uri, this.#state.networkId);
+    const { merchant, amount, reference, expiresAt, shares } = await parseInvoice(uri, this.#state.networkId);
     checkReference(reference);
     return this.#enqueuePayment(
       { recipient: merchant, amount, reference, givenReference: reference, expiresAt },
       options,
+      shares,
     );
   }
 
@@ -257,9 +264,11 @@ export class Wallet extends Channel {
     const stored = await this.#lookup.findFinalPayment(key);
     if (stored?.status === 'withdrawal')
       await checkUnpaidWithdrawals(this.network, this.#state, options.signal);
-    if (stored) return stored;
+    if (stored && !('debit' in stored && stored.debit.transfer.terms.split)) return stored;
     const wasPaying = this.#queue.isPaying(key);
-    const status = await this.runCall(options, (signal) => this.#lookup.getPayment(payment, signal));
+    const status = await this.runCall(options, async (signal) =>
+      this.#lookup.expandSplit(await this.#lookup.getPayment(payment, signal), signal),
+    );
     return status.status === 'not_found' && (wasPaying || this.#queue.isPaying(key))
       ? { ...payment, status: 'unknown', cause: new NereidError('a call to pay it is in progress') }
       : status;
@@ -357,7 +366,10 @@ export class Wallet extends Channel {
     reference,
     description = '',
     expiresInMillis = HOUR_MILLIS,
+    shares,
   }: InvoiceParams): Promise<Invoice> {
+    checkField('amount', positiveU64, amount);
+    const parts = shares && createSplit({ recipient: this.address, amount, reference }, shares).parts;
     const invoice = await signInvoice(this.#requireOwnerKey('an invoice'), {
       networkId: this.#state.networkId,
       merchant: this.address,
@@ -365,6 +377,7 @@ export class Wallet extends Channel {
       reference: checkReference(reference),
       expiresAt: await this.#computeExpiry(expiresInMillis),
       description,
+      ...(parts && { shares: parts.slice(1) }),
     });
     this.#state.addInvoice(canonicalizeReference(reference), invoice.expiresAt);
     await this.#state.save();
@@ -392,7 +405,7 @@ export class Wallet extends Channel {
     });
   }
 
-  /** Ends the reads and streams of the public key `delegate` for good. A device needs `revokeDevice`. */
+  /** Ends the reads and streams of the public key `delegate` for good. If it is a device, its payments end too. */
   async revokeDelegate(delegate: Hex, options: CallOptions = {}): Promise<void> {
     if (delegate.toLowerCase() === this.#key.publicKey) {
       throw new InputError(
@@ -406,16 +419,40 @@ export class Wallet extends Channel {
 
   /** Lets another key pay within limits and read, and returns what it needs for that. A repeat returns the first grant. */
   addDevice(params: DeviceParams, options: CallOptions = {}): Promise<DeviceAuthorization> {
-    return this.runCall(options, async (signal) =>
-      addDevice(this.#getDeviceParts(), { ...params, device: this.#checkDeviceKey(params.device) }, signal),
-    );
+    return this.runCall(options, async (signal) => {
+      this.#requireOwnerKey('a change of the devices');
+      return addDevice(this.#issuer, params, signal);
+    });
   }
 
   /** Ends the payments and reads of the public key `device` for good, and returns the grants that it had. */
   revokeDevice(device: Hex, options: CallOptions = {}): Promise<ActiveGrant[]> {
+    return this.runCall(options, async (signal) => {
+      this.#requireOwnerKey('a change of the devices');
+      return revokeDevice(this.#issuer, device, signal);
+    });
+  }
+
+  /** Lets a recipient charge within limits, and returns what it needs for that. A repeat returns the first mandate. */
+  createMandate(params: MandateParams, options: CallOptions = {}): Promise<GrantEvidence> {
     return this.runCall(options, async (signal) =>
-      revokeDevice(this.#getDeviceParts(), this.#checkDeviceKey(device), signal),
+      issueGrant(this.#issuer, draftMandate(params, this.address), signal),
     );
+  }
+
+  /** Reserves an amount that only the recipient can capture or void. A repeat returns the hold while it is open. */
+  placeHold(params: HoldParams, options: CallOptions = {}): Promise<GrantEvidence> {
+    return this.runCall(options, async (signal) =>
+      issueGrant(this.#issuer, draftHold(params, this.address), signal),
+    );
+  }
+
+  /** Takes the `terms` of a listed mandate, and resolves once it can never pay again. */
+  async endMandate(terms: GrantTerms, options: CallOptions = {}): Promise<void> {
+    const { kind, channel } = checkField('terms', GrantTerms, terms);
+    if (kind !== 'mandate' || channel !== this.address)
+      throw new InputError(`it is a ${kind} of ${channel}, expected a mandate of ${this.address}`, 'terms');
+    await this.runCall(options, (signal) => revokeGrant(this.network, this.#key, terms, signal));
   }
 
   /** Ends every call and stream as an abort would, saves the state and closes the store. */
@@ -427,43 +464,41 @@ export class Wallet extends Channel {
   }
 
   #requireOwnerKey(operation: string): SigningKey {
-    if (this.#isDevice)
+    if (this.#issuer.device)
       throw new NereidError(
         `${operation} needs the owner's key, but this wallet is a device of ${this.address}`,
       );
     return this.#key;
   }
 
-  #getDeviceParts(): DeviceParts {
-    const key = this.#requireOwnerKey('a change of the devices');
-    return { network: this.network, channel: this, key, lookup: this.#lookup };
-  }
-
-  #checkDeviceKey(device: Hex): Hex {
-    const key = checkField('device', publicKeyCodec, device).toLowerCase();
-    if (key === this.#key.publicKey || !canSign(key))
-      throw new InputError(`expected a valid key other than the owner's, got ${key}`, 'device');
-    return key;
-  }
-
-  #enqueuePayment(request: PaymentRequest, options: CallOptions): Promise<PaymentResult> {
+  #enqueuePayment(
+    request: PaymentRequest,
+    options: CallOptions,
+    shares?: readonly SplitPart[],
+  ): Promise<PaymentResult> {
     checkField('amount', positiveU64, request.amount);
-    const {
-      address: recipient,
-      zone,
-      publicKey,
-    } = parseAddress(checkField('recipient', address, request.recipient));
-    if (recipient === this.address) throw new InputError(`${recipient} is this wallet`, 'recipient');
-
-    if (!canSign(publicKey)) throw new InputError(`the key of ${recipient} can never sign`, 'recipient');
+    const { address: recipient, zone } = this.#checkRecipient('recipient', request.recipient);
+    const split = shares && createSplit(request, shares);
+    const shareZones = (shares ?? []).map(
+      (share, index) => this.#checkRecipient(`shares.${index}.recipient`, share.recipient).zone,
+    );
     const enqueue = (signal: AbortSignal | undefined) =>
-      this.#queue.enqueuePayment({ ...request, recipient }, { ...options, signal });
+      this.#queue.enqueuePayment({ ...request, recipient, split }, { ...options, signal });
     const { topology } = this.network;
-    if (zone === LEDGER_ZONE || zone < topology.zoneCount) return enqueue(options.signal);
+    const maxZone = Math.max(zone, ...shareZones);
+    if (zone === LEDGER_ZONE || maxZone < topology.zoneCount) return enqueue(options.signal);
     return this.runCall(options, async (signal) => {
-      await topology.requireZone(zone, 'recipient', signal);
+      await topology.requireZone(maxZone, maxZone === zone ? 'recipient' : 'shares', signal);
       return enqueue(signal);
     });
+  }
+
+  #checkRecipient(field: string, recipient: Address): ReturnType<typeof parseAddress> {
+    const parsed = parseAddress(checkField(field, address, recipient));
+    if (parsed.address === this.address) throw new InputError(`${parsed.address} is this wallet`, field);
+    if (!canSign(parsed.publicKey))
+      throw new InputError(`the key of ${parsed.address} can never sign`, field);
+    return parsed;
   }
 
   async #computeExpiry(expiresInMillis: number): Promise<bigint> {

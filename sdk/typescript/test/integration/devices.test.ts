@@ -5,12 +5,14 @@ import { join } from 'node:path';
 import { after, test } from 'node:test';
 import {
   DeviceAuthorization,
+  type Fetch,
   formatAddress,
   formatSeedPhrase,
   MemoryStore,
   parseSeedPhrase,
   ReferenceConflictError,
   SigningKey,
+  VerificationError,
 } from '../../src/index.js';
 import { loadClient } from '../../src/node/index.js';
 import { Submission } from '../../src/protocol/channel-types.js';
@@ -105,6 +107,23 @@ test("a stolen device's repeat of a paid reference does not replace the payment"
   const scanner = await restore();
   for (const result of await runConcurrently(8, () => scanner.pay(payment)))
     assert.deepEqual(result, { ...rent, duplicate: true });
+});
+
+test("a gateway cannot confirm a revocation with another order's proof", async () => {
+  const key = SigningKey.generate({ homeZone: 0 });
+  let firstProof: Promise<string> | undefined;
+  const replayProof: Fetch = async (url, init) =>
+    url.endsWith('/v1/key-revocations')
+      ? new Response(await (firstProof ??= fetch(url, init).then((response) => response.text())))
+      : fetch(url, init);
+  const owner = await openWallet(cluster, { key, balance: 100n, fetch: replayProof });
+  const { publicKey: device } = SigningKey.generate();
+  await owner.addDevice({ device, periodLimit: 10n });
+  await owner.revokeDelegate(SigningKey.generate().publicKey);
+
+  await assert.rejects(owner.revokeDevice(device), VerificationError);
+
+  assert.equal((await owner.listGrants()).grants.length, 1);
 });
 
 test('a grant counts as the first payment of a key without a home zone', async () => {

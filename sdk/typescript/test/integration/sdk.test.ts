@@ -11,7 +11,6 @@ import {
   type Fetch,
   formatAddress,
   MemoryStore,
-  type PaymentResult,
   Receipt,
   SigningKey,
   TimeoutError,
@@ -25,15 +24,19 @@ import { hashInitialState } from '../../src/protocol/hashes.js';
 import { buildTransfer, signTransfer } from '../../src/protocol/signing.js';
 import { DriverProcess } from '../scenarios/driver-process.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
-import { assertStatus, listEntries, openWallet, runConcurrently } from '../support/test-wallets.js';
+import {
+  assertStatus,
+  describeResult,
+  listEntries,
+  openWallet,
+  runConcurrently,
+} from '../support/test-wallets.js';
 
 const cluster = await TestCluster.startDev('--gateways', '0');
 after(() => cluster.stop());
 const nereid = await loadClient(cluster.clientFile, { timeoutMillis: 120_000 });
 
 const isSubmission = (url: string) => url.endsWith('/v1/transfers/batch');
-const describeResult = (result: PaymentResult) =>
-  result.status === 'abandoned' ? result.reason : result.status;
 
 /** Passes each successful response whose URL contains `urlPart` through `editBody`. */
 function createEditingFetch(

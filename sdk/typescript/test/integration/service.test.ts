@@ -101,6 +101,8 @@ test('the feed has each payment once, and every kind of entry verifies', async (
   const { publicKey: device } = SigningKey.generate();
   await local.addDevice({ device, periodLimit: 1n });
   await local.revokeDevice(device);
+  const mandate = { recipient: shop.address, periodLimit: 1n, periodMillis: 1000, label: 'club' };
+  await shop.payee.endMandate(await local.createMandate(mandate));
   const results = await runConcurrently(40, (index) =>
     (index % 2 === 0 ? local : remote).pay({ recipient: shop.address, amount: 1n }),
   );

@@ -6,9 +6,11 @@ import {
   type Fetch,
   MemoryStore,
   type PaymentResult,
+  type PaymentStatus,
   SigningKey,
   type Wallet,
   type WalletOptions,
+  type WalletStore,
 } from '../../src/index.js';
 import { loadClient, loadKey } from '../../src/node/index.js';
 import type { TestCluster } from './test-cluster.js';
@@ -65,4 +67,32 @@ export async function createHistory(cluster: TestCluster, paymentCount: number) 
     );
   }
   return { key, payer, shop };
+}
+
+export const describeResult = (result: PaymentResult | PaymentStatus): string =>
+  result.status === 'abandoned' ? result.reason : result.status;
+
+/** Returns a store with the current document of `store`, as a process would find it after a crash. */
+export async function copyStore(store: WalletStore): Promise<WalletStore> {
+  const copy = new MemoryStore();
+  await copy.save((await store.load()) ?? assert.fail('the store is empty'));
+  return copy;
+}
+
+/**
+ * Returns a `fetch` that fails from the first request to `path` on. `request` resolves with a function that
+ * delivers that request, as a network may do much later.
+ */
+export function interceptRequest(path: string): { fetch: Fetch; request: Promise<() => Promise<unknown>> } {
+  let isOffline = false;
+  let reportRequest!: (deliver: () => Promise<unknown>) => void;
+  return {
+    request: new Promise((resolve) => (reportRequest = resolve)),
+    fetch(url, init) {
+      if (!isOffline && !url.endsWith(path)) return fetch(url, init);
+      isOffline = true;
+      reportRequest(async () => (await fetch(url, { ...init, signal: null })).arrayBuffer());
+      return Promise.reject(new Error('the connection was reset'));
+    },
+  };
 }

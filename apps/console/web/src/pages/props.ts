@@ -5,4 +5,6 @@ export interface PageProps {
   readonly network: Network;
   readonly overview: Overview;
   readonly audit: Polled<Audit>;
+  /** What follows the `?` in the location's fragment. */
+  readonly query?: string;
 }

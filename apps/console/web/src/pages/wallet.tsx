@@ -1,16 +1,24 @@
-import type { Address, Credit, Debit, Nereid, Receipt, Wallet } from '@nereid/sdk';
+import type { Address, Credit, Debit, DebitEvidence, Nereid, Receipt, Wallet } from '@nereid/sdk';
 import { useRef, useState } from 'preact/hooks';
 import { ActionButton, Badge, Card, Details, ErrorNotice, TextField } from '../components/basic.js';
 import { type Column, ShowOlderButton, Table } from '../components/table.js';
 import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
+import type { Account } from '../wallet/accounts.js';
 import { BalanceCard } from '../wallet/balance-card.js';
+import { DevicesCard } from '../wallet/devices-card.js';
+import { GrantBadges } from '../wallet/grant-badges.js';
+import { useGrants } from '../wallet/grants.js';
 import { findRefundedId, readChain } from '../wallet/history.js';
+import { InvoiceParts } from '../wallet/invoice-parts.js';
 import { describeWalletError, parsePositiveAmount } from '../wallet/messages.js';
+import { OfferCard } from '../wallet/offer-card.js';
 import { payInvoice } from '../wallet/pay-invoice.js';
+import { PayeeGrantsCard } from '../wallet/payee-grants-card.js';
 import { PaymentNotices } from '../wallet/payment-notice.js';
-import { isUnresolved, type PaymentTracker } from '../wallet/payment-tracker.js';
+import { isUnresolved } from '../wallet/payment-tracker.js';
 import { ReceiptButton } from '../wallet/receipt-button.js';
+import { useSigner } from '../wallet/signer-field.js';
 import { useAccount } from '../wallet/use-account.js';
 import type { PageProps } from './props.js';
 
@@ -31,6 +39,7 @@ const DEBIT_KINDS: Record<Debit['status'], string> = {
 interface HistoryRow {
   readonly id: string;
   readonly receipt?: Receipt;
+  readonly transfer?: DebitEvidence['transfer'];
   readonly time: Date;
   readonly kind: string;
   readonly counterparty?: Address;
@@ -38,28 +47,48 @@ interface HistoryRow {
   readonly amount: bigint;
 }
 
-export function WalletPage({ network: { client } }: PageProps) {
-  const { tracker, error } = useAccount(client, 'shopper');
-  if (!tracker) return <ErrorNotice error={error} />;
+export function WalletPage({ network: { client }, query }: PageProps) {
+  const { account, error } = useAccount(client, 'shopper');
+  return account ? (
+    <ShopperWallet client={client} account={account} query={new URLSearchParams(query)} />
+  ) : (
+    <ErrorNotice error={error} />
+  );
+}
+
+interface Props {
+  readonly client: Nereid;
+  readonly account: Account;
+  readonly query: URLSearchParams;
+}
+
+function ShopperWallet({ client, account, query }: Props) {
+  const { tracker } = account;
+  const grants = useGrants(tracker.wallet);
   return (
     <>
+      {query.has('kind') && <OfferCard client={client} account={account} query={query} />}
       <div class="columns">
-        <BalanceCard client={client} role="shopper" wallet={tracker.wallet}>
+        <BalanceCard client={client} role="shopper" wallet={tracker.wallet} grants={grants.value}>
           <p class="muted">
             The key is stored unencrypted in this browser, and signs here. It is for test money only.
           </p>
           <PaymentNotices payments={tracker.listPayments()} currency={client.genesis.currency} />
         </BalanceCard>
-        <PaymentCard client={client} tracker={tracker} />
+        <PaymentCard client={client} account={account} query={query} />
       </div>
+      <DevicesCard client={client} account={account} grants={grants} />
+      <PayeeGrantsCard currency={client.genesis.currency} wallet={tracker.wallet} grants={grants} />
       <HistoryCard client={client} wallet={tracker.wallet} />
     </>
   );
 }
 
-function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTracker }) {
+function PaymentCard({ client, account, query }: Props) {
   const { currency } = client.genesis;
-  const [recipientText, setRecipientText] = useState('');
+  const { tracker, devices } = account;
+  const { device, field: signerField } = useSigner(devices);
+  const [recipientText, setRecipientText] = useState(query.get('invoice') ?? '');
   const [amountText, setAmountText] = useState('');
   const [referenceText, setReferenceText] = useState('');
   const recipient = recipientText.trim();
@@ -71,7 +100,7 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
     describeWalletError,
   );
 
-  const formText = JSON.stringify([recipient, amountText, referenceText]);
+  const formText = JSON.stringify([recipient, amountText, referenceText, device]);
   const latestFormText = useRef(formText);
   latestFormText.current = formText;
   const sentFormText = useRef(formText);
@@ -89,12 +118,16 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
       );
     const reference = referenceText.trim() || (unresolved?.reference ?? crypto.randomUUID().slice(0, 18));
     const terms = { recipient, amount, reference };
-    return tracker.trackPayment(terms, (options) => tracker.wallet.pay(terms, options));
+    return tracker.trackPayment({ ...terms, device }, async (options) =>
+      (await devices.openWallet(device)).pay(terms, options),
+    );
   };
   const payment = useAction(
     async () => {
       sentFormText.current = formText;
-      const result = await (invoice.value ? payInvoice(client, tracker, invoice.value) : payAddress());
+      const result = await (invoice.value
+        ? payInvoice(client, account, invoice.value, device)
+        : payAddress());
       if (result?.status === 'abandoned' || result?.status === 'not_sent') return;
       if (latestFormText.current !== formText) return;
       // An empty form cannot be sent, so a second click pays nothing however late it comes.
@@ -144,7 +177,9 @@ function PaymentCard({ client, tracker }: { client: Nereid; tracker: PaymentTrac
             }}
           />
         )}
+        {invoice.value && <InvoiceParts invoice={invoice.value} currency={currency} />}
         <ErrorNotice error={invoice.error} />
+        {signerField}
         <ActionButton
           action={payment}
           isPrimary
@@ -177,7 +212,15 @@ function HistoryCard({ client, wallet }: { client: Nereid; wallet: Wallet }) {
       renderCell: ({ counterparty }) =>
         counterparty ? <code title={counterparty}>{shortenAddress(counterparty)}</code> : NO_VALUE,
     },
-    { title: 'Reference', kind: 'wrap', renderCell: ({ reference = NO_VALUE }) => reference },
+    {
+      title: 'Reference',
+      kind: 'wrap',
+      renderCell: ({ reference = NO_VALUE, transfer }) => (
+        <>
+          {reference} <GrantBadges transfer={transfer} />
+        </>
+      ),
+    },
     {
       title: '',
       renderCell: ({ id, receipt }) =>
@@ -218,13 +261,17 @@ async function fetchHistory(wallet: Wallet): Promise<HistoryRow[]> {
       ...credit,
       kind: CREDIT_KINDS[credit.source],
       counterparty: credit.sender,
+      transfer: credit.record.debit?.transfer,
       reference: describeReference(credit),
     })),
-    ...debits.map((debit) => ({
+    ...debits.map((debit, index) => ({
       ...debit,
       kind: DEBIT_KINDS[debit.status],
       counterparty: debit.recipient,
       amount: -debit.amount,
+      // Only a split's first part has the payment's reference.
+      reference: debits[index - (debit.split?.index ?? 0)]?.reference,
+      transfer: debit.record.state.debit.transfer,
     })),
   ];
   return rows.sort((first, second) => second.time.getTime() - first.time.getTime());

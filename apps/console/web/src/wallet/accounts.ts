@@ -1,5 +1,7 @@
-// The development cluster's two demonstration accounts. Their keys are unencrypted in localStorage.
+// The development cluster's demonstration accounts. Their keys are unencrypted in localStorage.
 import {
+  type Address,
+  formatAddress,
   formatSeedPhrase,
   IndexedDbStore,
   MemoryStore,
@@ -8,20 +10,29 @@ import {
   SigningKey,
   type Wallet,
 } from '@nereid/sdk';
+import { LocalDevices } from './devices.js';
 import { PaymentTracker } from './payment-tracker.js';
 
-export type Role = 'shopper' | 'shop';
+export type Role = 'shopper' | 'shop' | 'platform';
 
-const accounts = new Map<Role, Promise<PaymentTracker>>();
+export interface Account {
+  readonly tracker: PaymentTracker;
+  readonly devices: LocalDevices;
+}
+
+const accounts = new Map<Role, Promise<Account>>();
 
 export const getStorageKey = ({ networkId }: Nereid, name: string) => `nereid:${networkId}:${name}`;
 
 /** Opens an account once. It fails while another tab has it, and can then be retried. */
-export function openAccount(client: Nereid, role: Role): Promise<PaymentTracker> {
+export function openAccount(client: Nereid, role: Role): Promise<Account> {
   const account =
     accounts.get(role) ??
     openWallet(client, role).then(
-      (wallet) => new PaymentTracker(wallet, localStorage),
+      (wallet) => {
+        const devices = new LocalDevices(client, wallet);
+        return { tracker: new PaymentTracker(wallet, localStorage, devices), devices };
+      },
       (error: unknown) => {
         accounts.delete(role);
         throw error;
@@ -40,7 +51,18 @@ export function replaceAccount(client: Nereid, role: Role): void {
   location.reload();
 }
 
+/** Returns the address of `role`, without opening its wallet. */
+export async function getAddress(client: Nereid, role: Role): Promise<Address> {
+  const { key, zone } = await readOrCreateAccount(client, role);
+  return formatAddress(zone, key.publicKey);
+}
+
 async function openWallet(client: Nereid, role: Role) {
+  const { key, zone } = await readOrCreateAccount(client, role);
+  return client.openWallet({ key, zone, store: await IndexedDbStore.open(key.publicKey) });
+}
+
+async function readOrCreateAccount(client: Nereid, role: Role) {
   const name = getStorageKey(client, role);
   if (localStorage.getItem(name) === null) {
     const zone = chooseZone(role, await client.ledger.listOpenZones());
@@ -48,8 +70,7 @@ async function openWallet(client: Nereid, role: Role) {
       localStorage.setItem(name, formatSeedPhrase(SigningKey.generate({ homeZone: zone })));
     }
   }
-  const { key, zone } = await readAccount(client, role);
-  return client.openWallet({ key, zone, store: await IndexedDbStore.open(key.publicKey) });
+  return readAccount(client, role);
 }
 
 /** Opens the account of `role` for reading, if it exists. It needs no lock, so any tab can. */

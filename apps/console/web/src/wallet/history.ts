@@ -18,3 +18,6 @@ export async function readChain<E extends Credit | Debit>(chain: Chain<E>): Prom
 
 /** Returns the id of the payment that `reference` refunds, if it is that of a refund. */
 export const findRefundedId = (reference = '') => /^refund:([0-9a-f]{64}):/.exec(reference)?.[1];
+
+export const sumAmounts = (entries: readonly { amount: bigint }[]) =>
+  entries.reduce((total, { amount }) => total + amount, 0n);

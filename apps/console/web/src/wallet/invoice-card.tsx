@@ -3,12 +3,15 @@ import { ActionButton, Badge, Card, Details, ErrorNotice, Notice, type Tone } fr
 import { QrCode } from '../components/qr-code.js';
 import { formatDateTime, formatDecimal, formatMoney, shortenAddress } from '../format.js';
 import { useAction, usePoll } from '../hooks.js';
-import { findRefundedId, readChain } from './history.js';
+import type { Account } from './accounts.js';
+import { findRefundedId, readChain, sumAmounts } from './history.js';
+import { InvoiceParts } from './invoice-parts.js';
 import { describeWalletError } from './messages.js';
 import { payInvoice } from './pay-invoice.js';
 import { PaymentNotices } from './payment-notice.js';
-import { getPaymentId, type PaymentTracker } from './payment-tracker.js';
+import { getPaymentId } from './payment-tracker.js';
 import { createShopInvoice } from './shop-invoices.js';
+import { useSigner } from './signer-field.js';
 import { READ_OPTIONS } from './use-account.js';
 
 const STATUSES: Record<InvoiceState['status'], [Tone, string]> = {
@@ -22,7 +25,7 @@ interface Props {
   readonly client: Nereid;
   readonly invoice: Invoice;
   readonly shop: Wallet;
-  readonly shopper: PaymentTracker;
+  readonly shopper: Account;
   readonly onReplace: (invoice: Invoice) => void;
 }
 
@@ -31,7 +34,12 @@ export const getInvoicePaymentId = ({ merchant, reference }: Invoice) =>
 
 export function InvoiceCard({ client, invoice, shop, shopper, onReplace }: Props) {
   const { currency } = client.genesis;
-  const payment = useAction(() => payInvoice(client, shopper, invoice), describeWalletError);
+  const signer = useSigner(shopper.devices);
+  const payment = useAction(
+    () => payInvoice(client, shopper, invoice, signer.device),
+    describeWalletError,
+    signer.device,
+  );
   const { value: state, error } = usePoll(() => fetchState(shop, invoice), 500);
   const credit = state && 'payment' in state ? state.payment : undefined;
   const received = state && !credit ? state.otherTotal : 0n;
@@ -50,7 +58,7 @@ export function InvoiceCard({ client, invoice, shop, shopper, onReplace }: Props
           : STATUSES[state.status]
         : ['neutral', 'Checking…'];
   const isOpen = state?.status === 'open' && received === 0n;
-  const payments = shopper
+  const payments = shopper.tracker
     .listPayments()
     .filter((tracked) => getPaymentId(tracked) === getInvoicePaymentId(invoice));
   return (
@@ -59,6 +67,7 @@ export function InvoiceCard({ client, invoice, shop, shopper, onReplace }: Props
         <span>{invoice.description}</span>
         <span class="amount">{formatMoney(invoice.amount, currency)}</span>
       </div>
+      <InvoiceParts invoice={invoice} currency={currency} />
       {isOpen && <QrCode text={invoice.uri} label="The invoice's QR code" />}
       <Details
         entries={{
@@ -80,7 +89,9 @@ export function InvoiceCard({ client, invoice, shop, shopper, onReplace }: Props
           tone="warning"
           title={`${formatDecimal(received, currency)} of ${formatMoney(invoice.amount, currency)} received.`}
         >
-          {received < invoice.amount ? (
+          {invoice.shares ? (
+            'It does not pay the other parts. Refund it below.'
+          ) : received < invoice.amount ? (
             <>
               Refund it below, or <ActionButton action={restCreation}>Invoice the rest</ActionButton>
             </>
@@ -89,6 +100,7 @@ export function InvoiceCard({ client, invoice, shop, shopper, onReplace }: Props
           )}
         </Notice>
       )}
+      {isOpen && signer.field}
       <ActionButton action={payment} isPrimary={isOpen} isDisabled={!isOpen}>
         Pay with your wallet
       </ActionButton>
@@ -112,6 +124,3 @@ async function fetchState(shop: Wallet, invoice: Invoice): Promise<InvoiceState 
   const refunds = debits.filter(({ reference }) => ids.has(findRefundedId(reference)));
   return { ...state, otherTotal: sumAmounts(state.otherCredits) - sumAmounts(refunds) };
 }
-
-const sumAmounts = (entries: readonly { amount: bigint }[]) =>
-  entries.reduce((total, { amount }) => total + amount, 0n);

@@ -1,6 +1,7 @@
 // What a shopper reads in place of the SDK's codes and errors.
 import {
   type AbandonReason,
+  ApiError,
   InputError,
   type Nereid,
   ReferenceConflictError,
@@ -9,6 +10,7 @@ import {
   ZoneSealedError,
 } from '@nereid/sdk';
 import { describeError } from '../format.js';
+import { isDeviceEnded } from './devices.js';
 
 const TRY_LATER = "The recipient's zone cannot take payments right now. Try again later.";
 
@@ -21,8 +23,9 @@ export const ABANDON_MESSAGES: Record<AbandonReason, string> = {
   channel_exiting: 'This wallet has exited, and cannot pay again.',
   below_minimum_withdrawal: 'The amount is below the minimum withdrawal.',
   channel_limit: "The recipient's zone takes no new customers.",
-  grant_inactive: 'This device is not authorized to pay at this time.',
-  grant_limit: "The amount is above this device's limit.",
+  grant_inactive: 'The device, subscription or hold is not valid at this time.',
+  grant_limit: 'The amount is above what the device, subscription or hold still allows.',
+  grant_ended: 'The subscription or hold has ended.',
   channel_frozen: 'The operator has frozen payments from this wallet.',
   policy_limit: 'The amount is above a limit that the operator has set for this wallet.',
   link_down: TRY_LATER,
@@ -38,6 +41,11 @@ export function describeWalletError(error: unknown): string {
     return 'This wallet is open in another tab. Close that tab to use it here.';
   if (error instanceof ZoneSealedError)
     return `Zone ${error.zone} is sealed, so this wallet can no longer pay or be paid.`;
+  if (isDeviceEnded(error)) return 'This device is revoked or has expired. No money moved.';
+  // The zone's rejection of a hold begins with the reason for which it would refuse a payment.
+  const reason =
+    error instanceof ApiError && error.code === 'order_rejected' && error.body.message.split(':')[0];
+  if (reason && Object.hasOwn(ABANDON_MESSAGES, reason)) return ABANDON_MESSAGES[reason as AbandonReason];
   if (error instanceof TimeoutError) return 'The network is not answering.';
   if (error instanceof ReferenceConflictError)
     return `This reference is already used for ${error.earlierAmount} to this recipient. Choose another one.`;
@@ -46,7 +54,10 @@ export function describeWalletError(error: unknown): string {
       ? 'The address is not valid. Check it for a typing error.'
       : `The address ${error.problem}.`;
   if (error instanceof InputError && error.field === 'amount') return `The amount ${error.problem}.`;
-  if (error instanceof InputError && ['reference', 'description'].includes(error.field)) {
+  if (
+    error instanceof InputError &&
+    ['reference', 'description', 'label', 'limit', 'fee'].includes(error.field)
+  ) {
     const limit = /^expected at most (\d+) bytes/.exec(error.problem)?.[1];
     return limit
       ? `The ${error.field} is too long: at most ${limit} bytes fit.`

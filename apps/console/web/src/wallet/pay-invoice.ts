@@ -1,15 +1,15 @@
-import { type Invoice, type Nereid, type PaymentResult, TimeoutError } from '@nereid/sdk';
-import { openReader } from './accounts.js';
-import type { PaymentTracker } from './payment-tracker.js';
+import { type Hex, type Invoice, type Nereid, type PaymentResult, TimeoutError } from '@nereid/sdk';
+import { type Account, openReader } from './accounts.js';
 
 /** Pays `invoice`. A zone lets two wallets pay one invoice, so this browser's shop is asked about its own. */
 export function payInvoice(
   client: Nereid,
-  shopper: PaymentTracker,
+  { tracker: shopper, devices }: Account,
   invoice: Invoice,
+  device: Hex | undefined,
 ): Promise<PaymentResult | undefined> {
   const terms = { recipient: invoice.merchant, amount: invoice.amount, reference: invoice.reference };
-  return shopper.trackPayment(terms, async (options) => {
+  return shopper.trackPayment({ ...terms, device }, async (options) => {
     const shop = await openReader(client, 'shop');
     try {
       const state =
@@ -22,6 +22,6 @@ export function payInvoice(
     } finally {
       await shop?.close();
     }
-    return shopper.wallet.payInvoice(invoice.uri, options);
+    return (await devices.openWallet(device)).payInvoice(invoice.uri, options);
   });
 }

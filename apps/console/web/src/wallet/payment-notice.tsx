@@ -5,7 +5,7 @@ import { ABANDON_MESSAGES } from './messages.js';
 import { getPaymentId, type TrackedPayment } from './payment-tracker.js';
 
 function describeOutcome(
-  { outcome }: TrackedPayment,
+  { outcome, isDraw }: TrackedPayment,
   amount: string,
 ): [tone: Tone, title: string, text: string] {
   switch (outcome.status) {
@@ -35,7 +35,7 @@ function describeOutcome(
       return [
         'warning',
         `No answer yet about ${amount}.`,
-        'It may still be paid. This wallet keeps checking.',
+        `It may still be paid. ${isDraw ? 'A repeat pays it at most once.' : 'This wallet keeps checking.'}`,
       ];
     case 'not_sent':
       return ['critical', `${amount} was not sent.`, 'No money moved.'];

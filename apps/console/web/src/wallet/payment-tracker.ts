@@ -1,19 +1,23 @@
-import type { PaymentKey, PaymentResult, PaymentStatus, Wallet } from '@nereid/sdk';
+import type { CallOptions, Hex, PaymentKey, PaymentResult, PaymentStatus, Wallet } from '@nereid/sdk';
 
 const POLL_INTERVAL_MILLIS = 1000;
 const POLL_TIMEOUT_MILLIS = 10_000;
 
 export interface Terms extends PaymentKey {
   readonly amount: bigint;
+  /** The public key of the device that signs it. */
+  readonly device?: Hex;
 }
 
 export interface TrackedPayment extends Terms {
   readonly outcome: { readonly status: 'sending' | 'unknown' | 'pending' } | PaymentResult | PaymentStatus;
+  /** The shop has drawn it, and no tracker follows it. */
+  readonly isDraw?: boolean;
   /** Present while a call to pay is in progress. */
   readonly cancel?: () => void;
 }
 
-type StoredTerms = PaymentKey & { readonly amount: string };
+type StoredTerms = Omit<Terms, 'amount'> & { readonly amount: string };
 
 export const isUnresolved = ({ outcome }: TrackedPayment) =>
   ['sending', 'unknown', 'pending'].includes(outcome.status);
@@ -30,6 +34,9 @@ export class PaymentTracker {
   constructor(
     readonly wallet: Wallet,
     private readonly storage: Pick<Storage, 'getItem' | 'setItem'>,
+    private readonly lookup: {
+      getPayment(terms: Terms, options: CallOptions): Promise<PaymentStatus>;
+    } = wallet,
   ) {
     for (const terms of JSON.parse(storage.getItem(this.#getStorageKey()) ?? '[]') as StoredTerms[])
       this.#payments.set(getPaymentId(terms), {
@@ -96,7 +103,8 @@ export class PaymentTracker {
     if (payment) this.#payments.set(getPaymentId(payment), payment);
     const unresolved = this.listPayments()
       .filter(isUnresolved)
-      .map(({ recipient, reference, amount }): StoredTerms => ({
+      .map(({ recipient, reference, amount, device }): StoredTerms => ({
+        device,
         recipient,
         reference,
         amount: String(amount),
@@ -118,7 +126,7 @@ export class PaymentTracker {
   }
 
   async #pollPayment(payment: TrackedPayment): Promise<void> {
-    const outcome = await this.wallet.getPayment(payment, { timeoutMillis: POLL_TIMEOUT_MILLIS });
+    const outcome = await this.lookup.getPayment(payment, { timeoutMillis: POLL_TIMEOUT_MILLIS });
     if (this.#payments.get(getPaymentId(payment)) !== payment || outcome.status === 'unknown') return;
     if (!('duplicate' in outcome)) {
       this.#update({ ...payment, outcome });

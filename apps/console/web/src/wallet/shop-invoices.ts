@@ -1,5 +1,13 @@
-// The amounts of the shop's invoices, by reference. Only they tell a duplicate from a second purchase.
-import type { Invoice, Nereid, Wallet } from '@nereid/sdk';
+// The amounts or splits of the shop's invoices, by reference. Only they tell a duplicate from a second purchase.
+import {
+  type Credit,
+  getInvoiceSplit,
+  hashSplit,
+  type Invoice,
+  type InvoiceParams,
+  type Nereid,
+  type Wallet,
+} from '@nereid/sdk';
 import { getStorageKey } from './accounts.js';
 
 const getAmountKey = (client: Nereid, shop: Wallet, reference: string) =>
@@ -8,14 +16,22 @@ const getAmountKey = (client: Nereid, shop: Wallet, reference: string) =>
 export async function createShopInvoice(
   client: Nereid,
   shop: Wallet,
-  params: { amount: bigint; reference: string; description: string },
+  params: InvoiceParams,
 ): Promise<Invoice> {
   const invoice = await shop.createInvoice(params);
-  localStorage.setItem(getAmountKey(client, shop, invoice.reference), String(invoice.amount));
+  const split = getInvoiceSplit(invoice);
+  localStorage.setItem(
+    getAmountKey(client, shop, invoice.reference),
+    split ? hashSplit(split) : String(invoice.amount),
+  );
   return invoice;
 }
 
-export function findInvoiceAmount(client: Nereid, shop: Wallet, reference: string): bigint | undefined {
-  const text = localStorage.getItem(getAmountKey(client, shop, reference));
-  return text === null ? undefined : BigInt(text);
+export function isInvoicePayment(
+  client: Nereid,
+  shop: Wallet,
+  { reference = '', amount, split }: Credit,
+): boolean {
+  const expected = localStorage.getItem(getAmountKey(client, shop, reference));
+  return expected === String(amount) || expected === split?.hash;
 }

@@ -5,12 +5,13 @@ import { type Column, ShowOlderButton, Table } from '../components/table.js';
 import { formatDateTime, formatMoney, NO_VALUE, shortenAddress } from '../format.js';
 import { usePoll } from '../hooks.js';
 import { findRefundedId, readChain } from './history.js';
+import { GrantBadges } from './grant-badges.js';
 import { describeWalletError } from './messages.js';
 import { PaymentNotices } from './payment-notice.js';
 import type { PaymentTracker } from './payment-tracker.js';
 import { ReceiptButton } from './receipt-button.js';
 import { type RefundablePayment, RefundDialog, refundPayment } from './refund-dialog.js';
-import { findInvoiceAmount } from './shop-invoices.js';
+import { isInvoicePayment } from './shop-invoices.js';
 
 const PAGE_LENGTH = 10;
 
@@ -79,7 +80,8 @@ export function ShopPayments({ client, shop }: { client: Nereid; shop: PaymentTr
       renderCell: ({ credit, isDuplicate }) => (
         <>
           {credit.reference} {credit.isLate && <Badge tone="warning">Late</Badge>}{' '}
-          {isDuplicate && <Badge tone="warning">Duplicate</Badge>}
+          {isDuplicate && <Badge tone="warning">Duplicate</Badge>}{' '}
+          <GrantBadges transfer={credit.record.debit?.transfer} />
         </>
       ),
     },
@@ -150,7 +152,7 @@ async function fetchRows(client: Nereid, wallet: Wallet): Promise<Row[]> {
     .map((credit) => {
       const reference = credit.reference ?? '';
       const isDuplicate = paidReferences.has(reference);
-      if (findInvoiceAmount(client, wallet, reference) === credit.amount) paidReferences.add(reference);
+      if (isInvoicePayment(client, wallet, credit)) paidReferences.add(reference);
       return { credit, refundedTotal: refundedTotals.get(credit.id) ?? 0n, isDuplicate };
     })
     .reverse();

@@ -69,6 +69,10 @@ export const waitForText = (text: string | RegExp, region?: string) =>
     .first()
     .waitFor();
 
+export const getRegion = (name: string) => page.getByRole('region', { name, exact: true });
+export const waitForBalance = (amount: string) =>
+  getRegion('Your wallet').getByLabel('Balance').getByText(`${amount} USD`, { exact: true }).waitFor();
+
 /** Returns the URL that `nereid dev` or `nereid console` prints with `--json`. */
 export async function readConsoleUrl(output: Readable | null): Promise<string> {
   let text = '';

@@ -18,6 +18,7 @@ import {
   readConsoleUrl,
   saveScreenshot,
   TestCluster,
+  waitForBalance,
   waitForText,
 } from './browser.js';
 
@@ -34,12 +35,6 @@ const runWallet = async (command: string, ...args: string[]) =>
 /** A wallet in the shop's zone, which the last tests lose. */
 const runFarWallet = async (command: string, ...args: string[]) =>
   (await cluster.runCli('wallet', command, '-w', 'far', ...args)).trim();
-const waitForBalance = (amount: string) =>
-  page
-    .getByRole('region', { name: 'Your wallet' })
-    .getByLabel('Balance')
-    .getByText(`${amount} USD`, { exact: true })
-    .waitFor();
 
 const readInvoiceUri = () =>
   page.evaluate(

@@ -1,0 +1,47 @@
+// The vectors of a payee's draws, which the Java SDK also passes.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import {
+  encode,
+  Genesis,
+  type Json,
+  SigningKey,
+  Transfer,
+  VerificationError,
+  Verifier,
+} from '../src/index.js';
+import { signDrawRequest, signGrantQuery, verifyPreparedDraw } from '../src/payee/draw-client.js';
+import { Draw, DrawRequest, GrantQuery, GrantStatusView, PreparedDraw } from '../src/protocol/draw-types.js';
+import { readJson } from './support/fixtures.js';
+
+const vectors = readJson('test-vectors/draws.json') as Record<
+  'genesis' | 'draw' | 'draw_request' | 'grant_query' | 'grant_status',
+  Json
+> & { payee_seed: string; cases: { name: string; valid: boolean; request: Json; answer: Json }[] };
+const verifier = new Verifier(Genesis.fromJson(vectors.genesis));
+
+for (const { name, valid, request, answer } of vectors.cases) {
+  test(`a payee ${valid ? 'accepts' : 'rejects'} ${name}`, async () => {
+    const result = verifyPreparedDraw(verifier, DrawRequest.fromJson(request), PreparedDraw.fromJson(answer));
+    await (valid ? assert.doesNotReject(result) : assert.rejects(result, VerificationError));
+  });
+}
+
+test('signs the same bytes of a request, a draw and a query', async () => {
+  const key = SigningKey.fromSeed(vectors.payee_seed);
+  const { grants, amount, reference, nonce } = DrawRequest.fromJson(vectors.draw_request);
+  const draw = Draw.fromJson(vectors.draw);
+  const query = GrantQuery.fromJson(vectors.grant_query);
+
+  assert.deepEqual(
+    DrawRequest.toJson(await signDrawRequest(key, { grants, amount, reference, nonce })),
+    vectors.draw_request,
+  );
+  assert.equal(await key.sign(encode(Transfer, draw.transfer.terms)), draw.transfer.signature);
+  assert.deepEqual(Draw.toJson(draw), vectors.draw);
+  assert.equal(await signGrantQuery(key, query.grants), query.signature);
+  assert.deepEqual(
+    GrantStatusView.toJson(GrantStatusView.fromJson(vectors.grant_status)),
+    vectors.grant_status,
+  );
+});
