@@ -45,7 +45,7 @@ final class GatewayStream implements ChainStream.Source {
     this.chain = chain;
     this.token = token;
     this.stream =
-        new ChainStream(context, exchange, from, token, computeLifetime(token, now), this);
+        new ChainStream(context, exchange, chain, from, token, computeLifetime(token, now), this);
   }
 
   /** If this gateway's clock rejects the token, it may be wrong, so the leader ends the stream. */
@@ -93,16 +93,6 @@ final class GatewayStream implements ChainStream.Source {
   @Override
   public void readPage(long from, int limit, Reply<List<?>> reply) {
     history.readRecords(token, chain, from, limit, reply);
-  }
-
-  /** A pushed credit is still in its binary form. */
-  @Override
-  public void writeRecord(Encoder out, Object record) {
-    if (record instanceof Bytes credit) {
-      JsonTranscoder.transcode(CreditRecord.class, new Decoder(credit.array()), out);
-    } else {
-      ChainStream.Source.super.writeRecord(out, record);
-    }
   }
 
   @Override

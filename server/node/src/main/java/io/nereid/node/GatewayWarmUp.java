@@ -1,5 +1,6 @@
 package io.nereid.node;
 
+import io.nereid.protocol.api.CreditFrames;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.protocol.api.CompactPage;
@@ -152,7 +153,7 @@ final class GatewayWarmUp {
     channelRead = createRead("", Map.of(), token, "application/json");
     pageRead =
         createRead("/states", Map.of("from", "1", "limit", "10"), token, CompactPage.CONTENT_TYPE);
-    streamRead = createRead("/credits/stream", Map.of("from", "1"), token, "application/x-ndjson");
+    streamRead = createRead("/credits/stream", Map.of("from", "1"), token, CreditFrames.CONTENT_TYPE);
   }
 
   private void run(Duration timeout, BooleanSupplier hasClients, Runnable onReady) {

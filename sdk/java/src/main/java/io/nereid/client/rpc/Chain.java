@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.api.CreditFrames;
 import io.nereid.protocol.api.CompactPage;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
@@ -83,8 +84,13 @@ public abstract sealed class Chain<R> {
 
   abstract Page<R> decodePage(byte[] body, boolean isCompact, boolean isFinalityUnknown);
 
-  final R decodeRecord(byte[] json) {
-    return JsonTranscoder.decode(json, recordType);
+  /** Returns the media type in which to ask for a stream. A server may send lines anyway. */
+  String getStreamType() {
+    return "application/x-ndjson";
+  }
+
+  List<R> decodeFrame(StreamCall.Frame frame) {
+    return List.of(JsonTranscoder.decode(frame.bytes().array(), recordType));
   }
 
   /** Returns the chain's segment in URLs. */
@@ -141,6 +147,16 @@ public abstract sealed class Chain<R> {
   private static final class Credits extends Chain<CreditRecord> {
     Credits() {
       super("credits", CreditRecord.class);
+    }
+
+    @Override
+    String getStreamType() {
+      return CreditFrames.CONTENT_TYPE;
+    }
+
+    @Override
+    List<CreditRecord> decodeFrame(StreamCall.Frame frame) {
+      return frame.isLine() ? super.decodeFrame(frame) : CreditFrames.decode(frame.bytes().array());
     }
 
     @Override

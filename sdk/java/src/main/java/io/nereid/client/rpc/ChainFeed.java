@@ -1,5 +1,6 @@
 package io.nereid.client.rpc;
 
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a chain's elements in order, verified, with no gap or duplicate, across leader changes.
- * It reads pages while it is behind and a stream at the head. Its requests have their own timeouts
+ * From a replica it reads pages while it is behind, and a stream at the head. A gateway's stream catches up by itself. Its requests have their own timeouts
  * and continue between polls, until the buffer holds a page. Owned by the event loop.
  */
 public final class ChainFeed<R> implements AutoCloseable {
@@ -28,16 +29,16 @@ public final class ChainFeed<R> implements AutoCloseable {
   private static final int PREFETCHED_PAGES = 3;
 
   /**
-   * A stream catches up one small page at a time, which a busy channel outruns. After a page of
+   * A replica's stream catches up one small page at a time, which a busy channel outruns. After a page of
    * older records than this, the feed turns to prefetched pages.
    */
   private static final long MAX_STREAM_LAG_MILLIS = 500;
 
-  /** A gateway's stream catches up fast, and a gateway that is short of CPU refuses pages. */
-  private static final long MAX_GATEWAY_STREAM_LAG_MILLIS = 5_000;
+  /** Verification continues while the consumer works on a few pages. */
+  private static final int MAX_BUFFERED_RECORDS = 4 * PAGE_SIZE;
 
-  /** A busy channel's credits arrive in one burst after a pause of either end. */
-  private static final int MAX_UNVERIFIED = 16 * PAGE_SIZE;
+  /** Few streams are busy, and many payments wait for each. */
+  private static final long BUSY_RESUME_DELAY_MILLIS = 100;
 
   private static final long FIRST_RESUME_DELAY_MILLIS = 2_000;
   private static final long MAX_RESUME_DELAY_MILLIS = 5_000;
@@ -53,7 +54,7 @@ public final class ChainFeed<R> implements AutoCloseable {
   /** Verified elements, from {@link #nextSequence}. */
   private final List<R> buffer = new ArrayList<>();
 
-  private final List<R> unverified = new ArrayList<>();
+  private final StreamBuffer<R> unverified;
   private final Deque<CompletableFuture<List<R>>> prefetchedPages = new ArrayDeque<>();
   private final StreamLag lag = new StreamLag();
   private long nextSequence;
@@ -71,7 +72,8 @@ public final class ChainFeed<R> implements AutoCloseable {
   private @Nullable Long lossTime;
 
   private int emptyStreamCount;
-  private int laggingRecordCount;
+  private int malformedStreamCount;
+private int laggingRecordCount;
   private boolean isBusy;
   private boolean isClosed;
 
@@ -79,8 +81,9 @@ public final class ChainFeed<R> implements AutoCloseable {
     this.loop = loop;
     this.reader = reader;
     this.chain = chain;
+this.unverified = new StreamBuffer<>(chain);
     this.nextSequence = fromSequence;
-    // A gateway's stream catches up by itself, and a page would take a second connection.
+    // A page would take a second connection, and a busy gateway refuses pages.
     this.headSequence = reader.usesGateways() ? 0 : Long.MAX_VALUE;
   }
 
@@ -144,13 +147,9 @@ public final class ChainFeed<R> implements AutoCloseable {
       return;
     }
     if (!unverified.isEmpty()) {
-      List<R> slice = unverified.subList(0, Math.min(unverified.size(), PAGE_SIZE));
-      List<R> records = List.copyOf(slice);
-      slice.clear();
-      observeRead(
-          reader
-              .verifyRecords(chain, records, Deadline.after(loop, READ_TIMEOUT))
-              .thenApply(unused -> records));
+      if (buffer.size() < MAX_BUFFERED_RECORDS) {
+        verifyStreamed();
+      }
     } else if (stream == null && buffer.size() < PAGE_SIZE) {
       if (getReadSequence() > headSequence) {
         openStream();
@@ -227,27 +226,52 @@ public final class ChainFeed<R> implements AutoCloseable {
         reader.openStream(chain, getReadSequence(), this::acceptStreamed, this::reconnectLater);
   }
 
-  private void acceptStreamed(List<R> records) {
+  private void acceptStreamed(List<StreamCall.Frame> frames) {
     emptyStreamCount = 0;
-    unverified.addAll(records);
-    long oldestTime =
-        loop.currentTimeMillis()
-            - (reader.usesGateways() ? MAX_GATEWAY_STREAM_LAG_MILLIS : MAX_STREAM_LAG_MILLIS);
-    for (R record : records) {
-      laggingRecordCount = chain.getTime(record) < oldestTime ? laggingRecordCount + 1 : 0;
-    }
-    if (buffer.size() >= PAGE_SIZE
-        || unverified.size() >= MAX_UNVERIFIED
-        || laggingRecordCount >= PAGE_SIZE) {
-      laggingRecordCount = 0;
-      closeStream();
-    } else if (lag.recordArrival(
-            chain.getTime(records.get(records.size() - 1)), getMonotonicMillis())
-        && stream instanceof StreamCall call
-        && call.tryLeaveGateway()) {
-      stream = null;
+    unverified.addFrames(frames, getMonotonicMillis());
+    if (unverified.isFull()) {
+      suspendStream();
     }
     fillBuffer();
+  }
+
+  private void verifyStreamed() {
+    StreamBuffer.Batch<R> batch;
+    try {
+      batch = unverified.takeBatch(PAGE_SIZE);
+    } catch (MalformedException unused) {
+      unverified.clear();
+      closeStream();
+      scheduleRead(RECONNECT_BACKOFF.computeDelay(++malformedStreamCount, 0, loop.getRandom()));
+      return;
+    }
+    malformedStreamCount = 0;
+    leaveIfLagging(batch);
+    observeRead(
+        reader
+            .verifyRecords(chain, batch.records(), Deadline.after(loop, READ_TIMEOUT))
+            .thenApply(unused -> batch.records()));
+  }
+
+  private void leaveIfLagging(StreamBuffer.Batch<R> batch) {
+    List<R> records = batch.records();
+    if (reader.usesGateways()) {
+      if (lag.recordArrival(chain.getTime(records.get(records.size() - 1)), batch.arrivalMillis())
+          && stream instanceof StreamCall call
+          && call.tryLeaveGateway()) {
+        stream = null;
+      }
+      return;
+    }
+    long arrivalTime = loop.currentTimeMillis() - (getMonotonicMillis() - batch.arrivalMillis());
+    for (R record : records) {
+      boolean isLagging = arrivalTime - chain.getTime(record) > MAX_STREAM_LAG_MILLIS;
+      laggingRecordCount = isLagging ? laggingRecordCount + 1 : 0;
+    }
+    if (laggingRecordCount >= PAGE_SIZE) {
+      laggingRecordCount = 0;
+      closeStream();
+    }
   }
 
   private long getMonotonicMillis() {
@@ -289,7 +313,7 @@ public final class ChainFeed<R> implements AutoCloseable {
     }
     ended.reportFailure();
     long minDelayMillis = ended.getRetryAfterMillis();
-    long maxDelayMillis = ended.wasOpened() ? FIRST_RESUME_DELAY_MILLIS : MAX_RESUME_DELAY_MILLIS;
+    long maxDelayMillis = ended.wasBusy() ? BUSY_RESUME_DELAY_MILLIS : ended.wasOpened() ? FIRST_RESUME_DELAY_MILLIS : MAX_RESUME_DELAY_MILLIS;
     scheduleRead(
         Duration.ofMillis(
             minDelayMillis
@@ -315,6 +339,14 @@ public final class ChainFeed<R> implements AutoCloseable {
               stream = null;
               fillBuffer();
             });
+  }
+
+  /** Stops the input until the consumer has caught up. */
+  private void suspendStream() {
+    closeStream();
+    if (reader.usesGateways()) {
+      headSequence = 0;
+    }
   }
 
   /** The next read is a page, which finds the head, the leader and the server's time again. */

@@ -276,16 +276,15 @@ public final class ChannelReader {
     return servers.selector() instanceof GatewaySelector;
   }
 
-  /** Streams unverified elements to {@code consumer}, and runs {@code onClose} when that ends. */
-  <R> Cancellable openStream(
-      Chain<R> chain, long fromSequence, Consumer<List<R>> consumer, Runnable onClose) {
+  /** Streams encoded elements to {@code consumer}, and runs {@code onClose} when that ends. */
+  Cancellable openStream(
+      Chain<?> chain, long fromSequence, Consumer<List<StreamCall.Frame>> consumer, Runnable onClose) {
     return new StreamCall(
         servers,
         createRequest(
             getPath("/" + chain + "/stream"),
             Map.of("from", Long.toString(fromSequence)),
-            "application/x-ndjson"),
-        lines -> consumer.accept(lines.stream().map(chain::decodeRecord).toList()),
+            chain.getStreamType()), consumer,
         onClose);
   }
 

@@ -1,5 +1,8 @@
 package io.nereid.client.rpc;
 
+import java.util.ArrayList;
+import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.api.CreditFrames;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -12,12 +15,18 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * One stream of lines from the selected server. It ends with any failure, after a missed
+ * One stream from the selected server. It ends with any failure, after a missed
  * keep-alive, and when it is idle while another server is selected. Owned by the event loop.
  */
 final class StreamCall implements HttpClient.Listener, Cancellable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MAX_DURATION = Duration.ofDays(1);
+
+  /** How late a gateway's frame may be, unless a fifth of its interval is more. */
+  private static final Duration MIN_FRAME_MARGIN = Duration.ofSeconds(2);
+
+  /** One line of JSON, or else a frame of {@link CreditFrames} with a page. */
+  record Frame(Bytes bytes, boolean isLine) {}
 
   /** Why a stream ended. */
   enum EndReason {
@@ -33,12 +42,14 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private final EventLoop loop;
   private final ServerSelector servers;
   private final String url;
-  private final FrameReader lines;
+  private final Consumer<List<Frame>> consumer;
   private final Runnable onClose;
   private final Cancellable exchange;
   private final Cancellable selectionListener;
   private final long startTime;
-  private Cancellable timer;
+  private FrameReader reader = new FrameReader(FrameReader.Framing.LINES, this::acceptLines);
+private Duration silenceTimeout;
+private Cancellable timer;
   private long lastActivityTime;
   private boolean wasOpened;
   private EndReason endReason = EndReason.OTHER;
@@ -47,11 +58,12 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
 
   /** {@code onClose} runs once, unless the call is cancelled. */
   StreamCall(
-      ServerGroup group, HttpRequest request, Consumer<List<byte[]>> consumer, Runnable onClose) {
+      ServerGroup group, HttpRequest request, Consumer<List<Frame>> consumer, Runnable onClose) {
     this.loop = group.loop();
     this.servers = group.selector();
     this.url = servers.getUrl();
-    this.lines = new FrameReader(FrameReader.Framing.LINES, consumer);
+    this.consumer = consumer;
+this.silenceTimeout = servers.getStreamTimeout();
     this.onClose = onClose;
     this.startTime = loop.nanoTime();
     this.lastActivityTime = startTime;
@@ -66,6 +78,8 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     if (!wasOpened) {
       retryAfterMillis = RetryAfter.parseMillis(headers);
       close(status == 429 || status >= 500 ? EndReason.UNAVAILABLE : EndReason.OTHER);
+    } else if (CreditFrames.CONTENT_TYPE.equals(headers.get("content-type"))) {
+      reader = new FrameReader(FrameReader.Framing.LENGTH_PREFIX, this::acceptFrames);
     }
   }
 
@@ -73,7 +87,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   public void onData(byte[] data) {
     lastActivityTime = loop.nanoTime();
     try {
-      lines.accept(data);
+      reader.accept(data);
     } catch (MalformedException unused) {
       close(EndReason.OTHER);
     }
@@ -112,6 +126,11 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     return retryAfterMillis;
   }
 
+  /** Returns whether the gateway had promised its next frame within seconds. */
+  boolean wasBusy() {
+    return silenceTimeout.compareTo(MIN_FRAME_MARGIN.multipliedBy(2)) <= 0;
+  }
+
   /** Makes the next request go to another server. */
   void reportFailure() {
     servers.reportFailure(url);
@@ -127,6 +146,39 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
     return hasOther;
   }
 
+  private void acceptLines(List<byte[]> lines) {
+    consumer.accept(lines.stream().map(line -> new Frame(new Bytes(line), true)).toList());
+  }
+
+  private void acceptFrames(List<byte[]> frames) {
+    if (servers instanceof GatewaySelector) {
+      setInterval(CreditFrames.getIntervalSeconds(frames.get(frames.size() - 1)));
+    }
+    List<Frame> pages = new ArrayList<>(frames.size());
+    for (byte[] frame : frames) {
+      if (!CreditFrames.isKeepAlive(frame)) {
+        pages.add(new Frame(new Bytes(frame), false));
+      }
+    }
+    if (!pages.isEmpty()) {
+      consumer.accept(pages);
+    }
+  }
+
+  /** No frame can extend the timeout of an idle stream. */
+  private void setInterval(int seconds) {
+    long millis = 1_000L * seconds;
+    Duration timeout =
+        Duration.ofMillis(
+            Math.min(
+                millis + Math.max(MIN_FRAME_MARGIN.toMillis(), millis / 5),
+                servers.getStreamTimeout().toMillis()));
+    if (timeout.compareTo(silenceTimeout) < 0 && url.equals(servers.getUrl())) {
+      scheduleCheck(timeout);
+    }
+    silenceTimeout = timeout;
+  }
+
   private void close(EndReason reason) {
     if (!isClosed) {
       endReason = reason;
@@ -137,7 +189,7 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
 
   private void checkSilence() {
     Duration silence = Duration.ofNanos(loop.nanoTime() - lastActivityTime);
-    Duration remaining = servers.getStreamTimeout().minus(silence);
+    Duration remaining = silenceTimeout.minus(silence);
     boolean isSelected = url.equals(servers.getUrl());
     boolean isIdle = silence.compareTo(CHECK_INTERVAL) >= 0;
     if (isIdle && !isSelected) {

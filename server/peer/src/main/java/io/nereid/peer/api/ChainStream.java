@@ -1,5 +1,6 @@
 package io.nereid.peer.api;
 
+import java.util.function.Supplier;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
@@ -16,7 +17,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
-import java.lang.classfile.Label;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one chain as NDJSON, with no gap or duplicate. It writes the records that are pushed to
+ * Streams one chain, with no gap or duplicate. It writes the records that are pushed to
  * it, and reads pages for those that it missed. Its memory is bounded, so a slow reader only delays
  * itself. Owned by the event loop.
  */
@@ -36,18 +37,13 @@ public final class ChainStream {
   /** Of the pages that one stream reads at a time, together. */
   private static final int MAX_FETCHED_RECORDS = 4 * PageFetch.MAX_PAGE_LIMIT;
 
-  /** About 0.3 ms of work. For fewer, a worker would only add two wake-ups. */
-  private static final int MAX_INLINE_RECORDS = 64;
+  
 
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 2_000;
 
   /** A keep-alive that was due during a failover follows before the client's timeout. */
   private static final Duration KEEP_ALIVE_RETRY_DELAY = Duration.ofSeconds(2);
-
-  /** Without {@code x-accel-buffering}, nginx would hold the records back. */
-  private static final Map<String, String> HEADERS =
-      Map.of("content-type", "application/x-ndjson", "x-accel-buffering", "no");
 
   /** Where a stream's records come from. */
   public interface Source {
@@ -59,19 +55,9 @@ public final class ChainStream {
 
     void unsubscribe();
 
-    /** Appends the JSON of a record that this source pushed or read. It runs on any thread. */
-    default void writeRecord(Encoder out, Object record) {
-      if (record instanceof CreditRecord credit) {
-        // Jackson allocates several times the output, and a merchant's streams read many credits.
-        byte[] encoded = Codec.of(CreditRecord.class).encode(credit);
-        JsonTranscoder.transcode(CreditRecord.class, new Decoder(encoded), out);
-      } else {
-        out.writeRaw(Json.encode(record));
-      }
     }
-  }
 
-  /** What the streams of one event loop share. */
+/** What the streams of one event loop share. */
   public static final class Context {
     private final EventLoop loop;
     private final Duration keepAliveInterval;
@@ -96,8 +82,10 @@ public final class ChainStream {
   private final Source source;
   private final StreamBudget budget;
   private final PushedRecords pushedRecords;
+private final StreamFormat format;
+private final KeepAliveSchedule keepAlives;
   private Cancellable timer = () -> {};
-  private long writeTime;
+  private long timerTime;
   private long nextSequence;
   private long headSequence;
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -109,8 +97,7 @@ public final class ChainStream {
   /** The stream ends after {@code lifetime}, which this node's wall clock may not know. */
   public ChainStream(
       Context context,
-      HttpExchange exchange,
-      long from,
+      HttpExchange exchange, ChainName chain, long from,
       ReadAuthorization token,
       Duration lifetime,
       Source source) {
@@ -124,6 +111,8 @@ public final class ChainStream {
         context.budgets.computeIfAbsent(
             token.request().channel().zone(), _ -> new StreamBudget(context.loop));
     this.pushedRecords = new PushedRecords(context.pool);
+    this.format = StreamFormat.select(exchange.getRequest(), chain);
+    this.keepAlives = new KeepAliveSchedule(context.loop.nanoTime(), context.keepAliveInterval.toNanos(), format == StreamFormat.FRAMES);
   }
 
   /** Throws an {@link ApiException} if the server has no room for another stream. */
@@ -140,7 +129,7 @@ public final class ChainStream {
   /**
    * Reports that the chain has reached {@code sequence}. The first call starts the response.
    *
-   * @param record that element, if the caller has it
+   * @param record that element, if the caller has it. A credit may be its encoded {@code Bytes}
    */
   public void advance(long sequence, @Nullable Object record) {
     if (!checkOpen()) {
@@ -148,10 +137,10 @@ public final class ChainStream {
     }
     if (!isStarted) {
       isStarted = true;
-      exchange.startStream(200, HEADERS);
+      exchange.startStream(200, format.createHeaders());
       exchange.setDisconnectListener(this::checkOpen);
-      writeTime = context.loop.nanoTime();
-      scheduleKeepAlive(context.keepAliveInterval.toNanos());
+      keepAlives.recordKeepAlive(context.loop.nanoTime());
+      scheduleKeepAlive(keepAlives.getDueTime());
     }
     headSequence = Math.max(headSequence, sequence);
     if (record != null && sequence >= nextSequence) {
@@ -185,11 +174,13 @@ public final class ChainStream {
     return !isClosed;
   }
 
-  private void scheduleKeepAlive(long delayNanos) {
-    long remainingNanos = deadlineNanos - context.loop.nanoTime();
+  private void scheduleKeepAlive(long dueTime) {
+    timerTime = dueTime - deadlineNanos < 0 ? dueTime : deadlineNanos;
+    timer.cancel();
     timer =
         context.loop.schedule(
-            Duration.ofNanos(Math.clamp(remainingNanos, 1, delayNanos)), this::sendKeepAliveIfDue);
+            Duration.ofNanos(Math.max(1, timerTime - context.loop.nanoTime())),
+            this::sendKeepAliveIfDue);
   }
 
   /** A record shows as well as a keep-alive that the stream works. */
@@ -197,22 +188,18 @@ public final class ChainStream {
     if (!checkOpen()) {
       return;
     }
-    long intervalNanos = context.keepAliveInterval.toNanos();
-    long silenceNanos = context.loop.nanoTime() - writeTime;
-    if (silenceNanos < intervalNanos) {
-      scheduleKeepAlive(intervalNanos - silenceNanos);
-    } else if (source.isCurrent() && retryMillis == MIN_RETRY_MILLIS) {
-      // A retry delay above its minimum would show that a page cannot be read.
-      write(new byte[] {'\n'});
-      scheduleKeepAlive(intervalNanos);
-    } else {
-      scheduleKeepAlive(KEEP_ALIVE_RETRY_DELAY.toNanos());
+    long now = context.loop.nanoTime();
+    if (now - keepAlives.getDueTime() >= 0) {
+      // A retry delay above its minimum shows that a page cannot be read.
+      if (source.isCurrent() && retryMillis == MIN_RETRY_MILLIS) {
+        keepAlives.recordKeepAlive(now);
+      } else if (!keepAlives.tryExtendInterval(now)) {
+        scheduleKeepAlive(now + KEEP_ALIVE_RETRY_DELAY.toNanos());
+        return;
+      }
+      exchange.write(format.encode(List.of(), headSequence, keepAlives.getIntervalSeconds(now)));
     }
-  }
-
-  private void write(byte[] lines) {
-    writeTime = context.loop.nanoTime();
-    exchange.write(lines);
+    scheduleKeepAlive(keepAlives.getDueTime());
   }
 
   private void sendRecords() {
@@ -290,27 +277,25 @@ public final class ChainStream {
   private void writeRecords(List<?> records, Runnable onEncoded) {
     nextSequence += records.size();
     retryMillis = MIN_RETRY_MILLIS;
+    long now = context.loop.nanoTime();
+    keepAlives.recordRecords(now);
+    if (keepAlives.getDueTime() - timerTime < 0 && !isClosed) {
+      scheduleKeepAlive(keepAlives.getDueTime());
+    }
+    long head = headSequence;
+    int intervalSeconds = keepAlives.getIntervalSeconds(now);
+    Supplier<byte[]> encode = () -> format.encode(records, head, intervalSeconds);
     Consumer<byte[]> send =
-        lines -> {
+        bytes -> {
           onEncoded.run();
-          write(lines);
+          exchange.write(bytes);
           exchange.runWhenWritable(this::resume);
         };
-    if (records.size() <= MAX_INLINE_RECORDS) {
-      send.accept(encodeLines(records));
+    if (records.size() <= format.maxInlineRecords) {
+      send.accept(encode.get());
     } else {
-      context.loop.compute(() -> encodeLines(records), send);
+      context.loop.compute(encode, send);
     }
-  }
-
-  private byte[] encodeLines(List<?> records) {
-    return Encoder.collectBytes(
-        out -> {
-          for (Object record : records) {
-            source.writeRecord(out, record);
-            out.writeByte('\n');
-          }
-        });
   }
 
   private void resume() {

@@ -34,7 +34,7 @@ final class DirectStream implements ChainStream.Source, ChannelWatchers.Watcher 
     this.chain = chain;
     this.token = token;
     Duration lifetime = Duration.ofMillis(token.computeExpiry() - feed.getTimeMillis());
-    this.stream = new ChainStream(context, exchange, from, token, lifetime, this);
+    this.stream = new ChainStream(context, exchange, chain, from, token, lifetime, this);
   }
 
   void start() {
