@@ -1,9 +1,9 @@
 package io.nereid.node;
 
-import io.nereid.protocol.api.CreditFrames;
 import io.nereid.gateway.GatewayNode;
 import io.nereid.gateway.GatewayOptions;
 import io.nereid.protocol.api.CompactPage;
+import io.nereid.protocol.api.CreditFrames;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
@@ -153,7 +153,8 @@ final class GatewayWarmUp {
     channelRead = createRead("", Map.of(), token, "application/json");
     pageRead =
         createRead("/states", Map.of("from", "1", "limit", "10"), token, CompactPage.CONTENT_TYPE);
-    streamRead = createRead("/credits/stream", Map.of("from", "1"), token, CreditFrames.CONTENT_TYPE);
+    streamRead =
+        createRead("/credits/stream", Map.of("from", "1"), token, CreditFrames.CONTENT_TYPE);
   }
 
   private void run(Duration timeout, BooleanSupplier hasClients, Runnable onReady) {

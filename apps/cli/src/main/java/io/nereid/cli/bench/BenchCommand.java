@@ -12,6 +12,7 @@ import io.nereid.cluster.deploy.GroupLayout;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.netty.Descriptors;
 import io.nereid.testkit.bench.BenchOptions;
+import io.nereid.testkit.bench.BenchOptions.Clients;
 import io.nereid.testkit.bench.BenchReport;
 import io.nereid.testkit.bench.BenchTarget;
 import io.nereid.testkit.bench.Benchmark;
@@ -60,11 +61,6 @@ public final class BenchCommand implements Callable<Integer> {
   /** One loop would slow the funding of more accounts. */
   private static final int MAX_LIGHT_ACCOUNTS = 100_000;
 
-  private enum Clients {
-    BATCH,
-    WALLETS
-  }
-
   @Mixin private WorkloadOptions workloadOptions;
   @Mixin private ServerOptions serverOptions;
   @Mixin private TargetOptions targetOptions;
@@ -109,7 +105,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--gateways",
       paramLabel = "N",
-      description = "Gateways of a new cluster (default: enough for wallets, and none for batch).")
+      description = "Gateways of a new cluster (default: enough for the clients).")
   private @Nullable Integer gatewayCount;
 
   @Option(
@@ -128,8 +124,8 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--clients",
       paramLabel = "KIND",
       description =
-          "batch (default), or wallets: each payment on a new connection, and every merchant"
-              + " listening on its own.")
+          "batch (default); stream: the same, with the hot merchant listening; or wallets: each"
+              + " payment on a new connection, and every merchant listening on its own.")
   private Clients clients = Clients.BATCH;
 
   @Option(
@@ -212,7 +208,7 @@ public final class BenchCommand implements Callable<Integer> {
             .applyTo(
                 ClusterOptions.ofZones(zoneCount), GroupLayout.getDefaultServerCount(zoneCount))
             .withJvmOptions(_ -> nodeJvmOptions)
-            .withTls(clients == Clients.WALLETS);
+            .withTls(clients != Clients.BATCH);
     clusterOptions =
         clusterOptions.withGateways(
             Objects.requireNonNullElse(gatewayCount, chooseGatewayCount(options.workload())));
@@ -271,7 +267,8 @@ public final class BenchCommand implements Callable<Integer> {
         coordinatorText == null ? null : parseCoordinator(coordinatorText),
         startAtText == null ? null : parseStartTime(startAtText),
         (int) Ranges.require("--event-loops", loops, 1, zoneCount + 1L),
-        clients == Clients.WALLETS ? workloadOptions.getShopperCount() : null,
+        clients,
+        clients == Clients.BATCH ? 0 : workloadOptions.getShopperCount(),
         historyRate,
         fault != null,
         resultsFile,
@@ -304,7 +301,11 @@ public final class BenchCommand implements Callable<Integer> {
   private int chooseGatewayCount(Workload workload) {
     double connectionCount = workloadOptions.getMerchantCount() + workload.computeMeanRate();
     double capacity = 0.85 * Math.min(50_000, Descriptors.ofProcess().getMaxHttpConnections());
-    return clients == Clients.WALLETS ? (int) Math.ceil(connectionCount / capacity) : 0;
+    return switch (clients) {
+      case BATCH -> 0;
+      case STREAM -> 1;
+      case WALLETS -> (int) Math.ceil(connectionCount / capacity);
+    };
   }
 
   /** One loop keeps the accounts, and the others carry the zones' requests. */

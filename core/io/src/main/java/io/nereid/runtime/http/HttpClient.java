@@ -20,6 +20,9 @@ public interface HttpClient {
     /** Reports a refused or broken connection or a timeout. The server may have acted. */
     void onFailure(IOException cause);
 
+    /** Reports that the server works on a request of {@link HttpRequest#withProgressReports}. */
+    default void onProgress() {}
+
     /** Reports, before a failure or during a cancellation, that no server received the request. */
     default void onUnsent() {}
   }
@@ -30,6 +33,11 @@ public interface HttpClient {
   /** Returns false if no connection to {@code baseUrl} has an answer to its handshake yet. */
   default boolean isConnected(String baseUrl) {
     return true;
+  }
+
+  /** Like {@link #isConnected}, but the server's TCP answer is enough. */
+  default boolean isAccepted(String baseUrl) {
+    return isConnected(baseUrl);
   }
 
   /** Closes the connections to {@code baseUrl} that are being opened, unless a request waits. */

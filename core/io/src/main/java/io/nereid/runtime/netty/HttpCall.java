@@ -65,6 +65,13 @@ final class HttpCall implements Cancellable, HttpResponseReader.Receiver {
     }
   }
 
+  @Override
+  public void onInterimResponse() {
+    if (!isDone) {
+      loop.runGuarded(listener::onProgress);
+    }
+  }
+
   void complete() {
     if (!isDone) {
       isDone = true;

@@ -92,6 +92,10 @@ final class HttpConnectionPool {
         || connections.stream().anyMatch(HttpClientConnection::isHandshakeDeferred);
   }
 
+  boolean isAccepted() {
+    return !connections.isEmpty();
+  }
+
   /** A server that has yet to accept such a connection then saves its handshake. */
   void abortConnecting() {
     if (waitingCalls.isEmpty() && connectionCount == connectingCount) {

@@ -28,6 +28,9 @@ final class HttpResponseReader {
     void onHeaders(int status, Map<String, String> headers);
 
     void onData(byte[] data);
+
+    /** Reports a response with a status of 100 to 199. */
+    default void onInterimResponse() {}
   }
 
   private enum State {
@@ -169,6 +172,7 @@ final class HttpResponseReader {
 
   private void finishHead() throws ProtocolException {
     if (status / 100 == 1) {
+      receiver.onInterimResponse();
       state = State.STATUS_LINE;
       return;
     }

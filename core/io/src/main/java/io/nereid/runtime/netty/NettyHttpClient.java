@@ -103,6 +103,12 @@ public final class NettyHttpClient implements HttpClient {
   }
 
   @Override
+  public boolean isAccepted(String baseUrl) {
+    HttpConnectionPool pool = pools.get(baseUrl);
+    return pool != null && pool.isAccepted();
+  }
+
+  @Override
   public void abortConnecting(String baseUrl) {
     HttpConnectionPool pool = pools.get(baseUrl);
     if (pool != null) {

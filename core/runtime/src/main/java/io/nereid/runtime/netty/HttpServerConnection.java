@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
@@ -169,7 +170,7 @@ final class HttpServerConnection extends ChannelInboundHandlerAdapter {
         && HttpUtil.is100ContinueExpected(head)
         && exchange == null
         && waitingRequests.isEmpty()) {
-      write(selectFormat(false).encodeContinue(), 0);
+      write(selectFormat(false).encodeInterim(HttpResponseStatus.CONTINUE), 0);
     }
   }
 

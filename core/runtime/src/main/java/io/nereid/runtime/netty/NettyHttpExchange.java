@@ -2,10 +2,13 @@ package io.nereid.runtime.netty;
 
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Responses;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** Writes the response to one request. */
 final class NettyHttpExchange implements HttpExchange {
   private static final int MAX_STREAM_BACKLOG_BYTES = 16 << 20;
+
+  /** Half of the silence after which the SDK turns to another gateway. */
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(700);
+
   private static final Map<String, String> PREFLIGHT_HEADERS =
       Map.of(
           "access-control-allow-methods", "GET, HEAD, POST",
@@ -28,6 +35,7 @@ final class NettyHttpExchange implements HttpExchange {
   private boolean keepAlive;
   private final List<Runnable> tasksAwaitingWritable = new ArrayList<>(0);
   private Runnable disconnectListener = () -> {};
+  private Cancellable progressTimer = () -> {};
   private int status;
   private boolean isComplete;
 
@@ -47,6 +55,21 @@ final class NettyHttpExchange implements HttpExchange {
                 "GET", request.path(), request.query(), request.headers(), Bytes.EMPTY)
             : request;
     this.keepAlive = keepAlive;
+    if (format == ResponseFormat.HTTP_1_1 && request.requestsProgressReports()) {
+      scheduleProgressReport();
+    }
+  }
+
+  private void scheduleProgressReport() {
+    progressTimer =
+        loop.scheduleCoarsely(
+            PROGRESS_INTERVAL,
+            () -> {
+              if (isOpen()) {
+                connection.write(format.encodeInterim(HttpResponseStatus.PROCESSING), 0);
+                scheduleProgressReport();
+              }
+            });
   }
 
   @Override
@@ -165,6 +188,7 @@ final class NettyHttpExchange implements HttpExchange {
       connection.abort();
       return;
     }
+    progressTimer.cancel();
     keepAlive &= !connection.isDraining();
     ResponseFormat.Head head =
         new ResponseFormat.Head(code, headers, contentLength, keepAlive, connection.formatDate());

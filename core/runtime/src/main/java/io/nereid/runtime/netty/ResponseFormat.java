@@ -48,7 +48,7 @@ abstract sealed class ResponseFormat {
   /** Returns the message that starts a stream, or that is a whole response with {@code body}. */
   abstract Object encodeResponse(Head head, byte[] body);
 
-  abstract Object encodeContinue();
+  abstract Object encodeInterim(HttpResponseStatus status);
 
   abstract Object encodeChunk(byte[] chunk);
 
@@ -83,8 +83,8 @@ abstract sealed class ResponseFormat {
     }
 
     @Override
-    ByteBuf encodeContinue() {
-      return join("HTTP/1.1 100 Continue\r\n\r\n", Bytes.EMPTY.array(), "");
+    ByteBuf encodeInterim(HttpResponseStatus status) {
+      return join("HTTP/1.1 " + status + "\r\n\r\n", Bytes.EMPTY.array(), "");
     }
 
     @Override
@@ -133,8 +133,8 @@ abstract sealed class ResponseFormat {
     }
 
     @Override
-    HttpResponse encodeContinue() {
-      return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE);
+    HttpResponse encodeInterim(HttpResponseStatus status) {
+      return new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status);
     }
 
     @Override

@@ -266,6 +266,48 @@ class NettyHttpTest {
   }
 
   @Test
+  void reportsProgressOnlyToAClientThatAsksForIt() throws Exception {
+    String url = startServer(null, HttpLimits.DEFAULT);
+    Socket silent = sendRaw("GET /delay/1000 HTTP/1.1\nconnection: close\n\n");
+    BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    HttpClient.Listener listener =
+        new HttpClient.Listener() {
+          @Override
+          public void onProgress() {
+            events.add("progress");
+          }
+
+          @Override
+          public void onHeaders(int status, Map<String, String> headers) {
+            events.add(status);
+          }
+
+          @Override
+          public void onData(byte[] data) {}
+
+          @Override
+          public void onEnd() {}
+
+          @Override
+          public void onFailure(IOException cause) {
+            events.add(cause);
+          }
+        };
+    clientLoop.execute(
+        () -> client.send(url, HttpRequest.ofGet("/hold").withProgressReports(), LONG, listener));
+
+    assertThat(List.of(takeNext(events), takeNext(events))).containsOnly("progress");
+    HttpExchange exchange = takeNext(heldExchanges);
+    loop.execute(() -> Responses.sendJson(exchange, "done"));
+    Object event = takeNext(events);
+    while (event.equals("progress")) {
+      event = takeNext(events);
+    }
+    assertThat(event).isEqualTo(200);
+    assertThat(readUntilClosed(silent)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void refusesPlainHttpOutsideLoopback() {
     NettyHttpServer server = new NettyHttpServer(loop, router, null, HttpLimits.DEFAULT);
     assertThatThrownBy(() -> server.listen(new InetSocketAddress(0)))

@@ -1,7 +1,7 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.api.CreditFrames;
 import io.nereid.protocol.api.CompactPage;
+import io.nereid.protocol.api.CreditFrames;
 import io.nereid.protocol.api.CreditPage;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.channel.CreditState;

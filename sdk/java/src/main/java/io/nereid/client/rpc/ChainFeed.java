@@ -1,9 +1,9 @@
 package io.nereid.client.rpc;
 
-import io.nereid.protocol.codec.MalformedException;
 import io.nereid.client.rpc.Chain.Page;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.Cancellable;
@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers a chain's elements in order, verified, with no gap or duplicate, across leader changes.
- * From a replica it reads pages while it is behind, and a stream at the head. A gateway's stream catches up by itself. Its requests have their own timeouts
- * and continue between polls, until the buffer holds a page. Owned by the event loop.
+ * From a replica it reads pages while it is behind, and a stream at the head. A gateway's stream
+ * catches up by itself. Its requests have their own timeouts and continue between polls, until the
+ * buffer holds a page. Owned by the event loop.
  */
 public final class ChainFeed<R> implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
@@ -29,8 +30,8 @@ public final class ChainFeed<R> implements AutoCloseable {
   private static final int PREFETCHED_PAGES = 3;
 
   /**
-   * A replica's stream catches up one small page at a time, which a busy channel outruns. After a page of
-   * older records than this, the feed turns to prefetched pages.
+   * A replica's stream catches up one small page at a time, which a busy channel outruns. After a
+   * page of older records than this, the feed turns to prefetched pages.
    */
   private static final long MAX_STREAM_LAG_MILLIS = 500;
 
@@ -73,7 +74,7 @@ public final class ChainFeed<R> implements AutoCloseable {
 
   private int emptyStreamCount;
   private int malformedStreamCount;
-private int laggingRecordCount;
+  private int laggingRecordCount;
   private boolean isBusy;
   private boolean isClosed;
 
@@ -81,7 +82,7 @@ private int laggingRecordCount;
     this.loop = loop;
     this.reader = reader;
     this.chain = chain;
-this.unverified = new StreamBuffer<>(chain);
+    this.unverified = new StreamBuffer<>(chain);
     this.nextSequence = fromSequence;
     // A page would take a second connection, and a busy gateway refuses pages.
     this.headSequence = reader.usesGateways() ? 0 : Long.MAX_VALUE;
@@ -313,7 +314,10 @@ this.unverified = new StreamBuffer<>(chain);
     }
     ended.reportFailure();
     long minDelayMillis = ended.getRetryAfterMillis();
-    long maxDelayMillis = ended.wasBusy() ? BUSY_RESUME_DELAY_MILLIS : ended.wasOpened() ? FIRST_RESUME_DELAY_MILLIS : MAX_RESUME_DELAY_MILLIS;
+    long maxDelayMillis =
+        ended.wasBusy()
+            ? BUSY_RESUME_DELAY_MILLIS
+            : ended.wasOpened() ? FIRST_RESUME_DELAY_MILLIS : MAX_RESUME_DELAY_MILLIS;
     scheduleRead(
         Duration.ofMillis(
             minDelayMillis

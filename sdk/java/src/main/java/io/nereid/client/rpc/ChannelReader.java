@@ -278,13 +278,17 @@ public final class ChannelReader {
 
   /** Streams encoded elements to {@code consumer}, and runs {@code onClose} when that ends. */
   Cancellable openStream(
-      Chain<?> chain, long fromSequence, Consumer<List<StreamCall.Frame>> consumer, Runnable onClose) {
+      Chain<?> chain,
+      long fromSequence,
+      Consumer<List<StreamCall.Frame>> consumer,
+      Runnable onClose) {
     return new StreamCall(
         servers,
         createRequest(
             getPath("/" + chain + "/stream"),
             Map.of("from", Long.toString(fromSequence)),
-            chain.getStreamType()), consumer,
+            chain.getStreamType()),
+        consumer,
         onClose);
   }
 

@@ -51,16 +51,18 @@ final class RetryingCall<T> {
   private static final int MAX_SHED_DELAY_MILLIS = 8_000;
 
   /**
-   * A gateway that is slow to answer a handshake is likely short of CPU, and would be as slow with
-   * the payment. After this time the call also asks the next gateway, and the client stays with the
-   * first that answers (journal/slow-gateways.md).
+   * If a gateway's machine has not accepted the connection by then, the call also asks the next
+   * gateway, and the client stays with the first that answers (journal/slow-gateways.md).
    */
   private static final Duration FIRST_HEDGE_DELAY = Duration.ofMillis(200);
 
   /** If its timer is later than this, the client itself may be what is slow. */
   private static final Duration MAX_HEDGE_LATENESS = Duration.ofMillis(25);
 
-  /** After the first hedge, if neither connection has opened. */
+  /**
+   * The further wait for a handshake. A gateway that is only busy refuses the connection itself,
+   * and a hedge would add to the load of the others.
+   */
   private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(800);
 
   /** A gateway refuses a new connection by a reset, which cannot ask for a wait. */
@@ -82,6 +84,7 @@ final class RetryingCall<T> {
 
   private Cancellable hedgeTimer = () -> {};
   private boolean isHedged;
+  private int connectionCheckCount;
 
   /** The connected server whose silence caused a hedge. A call has at most one. */
   private @Nullable String silentUrl;
@@ -146,12 +149,15 @@ final class RetryingCall<T> {
         || attemptsByUrl.keySet().stream().anyMatch(http::isConnected)) {
       return;
     }
-    if (!isHedged) {
-      isHedged = true;
+    boolean isFirstCheck = connectionCheckCount++ == 0;
+    if (isFirstCheck) {
       scheduleHedge(SECOND_HEDGE_DELAY);
     }
-    servers.skipServer(servers.getUrl());
-    sendAttempt();
+    if (!isFirstCheck || attemptsByUrl.keySet().stream().noneMatch(http::isAccepted)) {
+      isHedged = true;
+      servers.skipServer(servers.getUrl());
+      sendAttempt();
+    }
   }
 
   private void failWithTimeout(Duration timeout) {
@@ -160,7 +166,7 @@ final class RetryingCall<T> {
       return;
     }
     attemptsByUrl.values().stream()
-        .filter(attempt -> attempt.isSilentFor(MIN_REPORTED_SILENCE))
+        .filter(attempt -> attempt.lacksProgressFor(MIN_REPORTED_SILENCE))
         // A hedge has had too little time to count against its gateway.
         .filter(attempt -> attempt.url.equals(silentUrl) || !attemptsByUrl.containsKey(silentUrl))
         .forEach(attempt -> servers.reportTimeout(attempt.url));
@@ -183,7 +189,12 @@ final class RetryingCall<T> {
     if (!attemptsByUrl.containsKey(url)) {
       Attempt attempt = new Attempt(url);
       attemptsByUrl.put(url, attempt);
-      attempt.exchange = http.send(url, request, MAX_EXCHANGE_DURATION, attempt);
+      attempt.exchange =
+          http.send(
+              url,
+              servers.allowsHedging() ? request.withProgressReports() : request,
+              MAX_EXCHANGE_DURATION,
+              attempt);
     }
     setTimer(CHECK_INTERVAL, this::checkProgress);
   }
@@ -208,7 +219,7 @@ final class RetryingCall<T> {
   private void hedgeIfSilent(Attempt attempt) {
     if (silentUrl == null
         && overloadCount == 0
-        && attempt.isSilentFor(servers.getHedgeDelay())
+        && attempt.lacksProgressFor(servers.getHedgeDelay())
         && servers.allowsHedging()
         && http.isConnected(attempt.url)) {
       silentUrl = attempt.url;
@@ -251,6 +262,7 @@ final class RetryingCall<T> {
     private Cancellable exchange = () -> {};
     private final long startTime = loop.nanoTime();
     private long lastActivityTime = startTime;
+    private long lastProgressTime = startTime;
     private int status;
     private int retryAfterMillis;
 
@@ -267,6 +279,11 @@ final class RetryingCall<T> {
       } else {
         retryAfterMillis = RetryAfter.parseMillis(headers);
       }
+    }
+
+    @Override
+    public void onProgress() {
+      lastProgressTime = loop.nanoTime();
     }
 
     @Override
@@ -316,6 +333,11 @@ final class RetryingCall<T> {
 
     boolean isSilentFor(Duration duration) {
       return loop.nanoTime() - lastActivityTime >= duration.toNanos();
+    }
+
+    /** A report of progress shows that the gateway waits for a zone, as the next one would. */
+    boolean lacksProgressFor(Duration duration) {
+      return isSilentFor(duration) && loop.nanoTime() - lastProgressTime >= duration.toNanos();
     }
 
     private void handleError(ApiError error) {

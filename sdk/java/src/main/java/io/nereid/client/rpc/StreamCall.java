@@ -1,8 +1,7 @@
 package io.nereid.client.rpc;
 
-import java.util.ArrayList;
-import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.api.CreditFrames;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
@@ -10,13 +9,14 @@ import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * One stream from the selected server. It ends with any failure, after a missed
- * keep-alive, and when it is idle while another server is selected. Owned by the event loop.
+ * One stream from the selected server. It ends with any failure, after a missed keep-alive, and
+ * when it is idle while another server is selected. Owned by the event loop.
  */
 final class StreamCall implements HttpClient.Listener, Cancellable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -48,8 +48,8 @@ final class StreamCall implements HttpClient.Listener, Cancellable {
   private final Cancellable selectionListener;
   private final long startTime;
   private FrameReader reader = new FrameReader(FrameReader.Framing.LINES, this::acceptLines);
-private Duration silenceTimeout;
-private Cancellable timer;
+  private Duration silenceTimeout;
+  private Cancellable timer;
   private long lastActivityTime;
   private boolean wasOpened;
   private EndReason endReason = EndReason.OTHER;
@@ -63,7 +63,7 @@ private Cancellable timer;
     this.servers = group.selector();
     this.url = servers.getUrl();
     this.consumer = consumer;
-this.silenceTimeout = servers.getStreamTimeout();
+    this.silenceTimeout = servers.getStreamTimeout();
     this.onClose = onClose;
     this.startTime = loop.nanoTime();
     this.lastActivityTime = startTime;

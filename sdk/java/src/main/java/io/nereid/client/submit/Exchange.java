@@ -17,6 +17,7 @@ import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -98,7 +99,9 @@ final class Exchange implements HttpClient.Listener {
     }
     sendTime = loop.nanoTime();
     lastActivityTime = sendTime;
-    call = http.send(url, context.format().createRequest(submissions), TIMEOUT, this);
+    HttpRequest request = context.format().createRequest(submissions);
+    boolean hasOtherGateway = context.network().getTopology().listGateways().size() > 1;
+    call = http.send(url, hasOtherGateway ? request.withProgressReports() : request, TIMEOUT, this);
   }
 
   /** Returns how long the server has sent no part of a body that is still expected. */
@@ -125,6 +128,11 @@ final class Exchange implements HttpClient.Listener {
       isCancelled = true;
       end(null);
     }
+  }
+
+  @Override
+  public void onProgress() {
+    context.gateways().recordInput(url, loop.nanoTime() - sendTime);
   }
 
   @Override

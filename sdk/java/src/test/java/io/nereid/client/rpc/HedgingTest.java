@@ -35,6 +35,11 @@ class HedgingTest {
   private final List<String> abortedUrls = new ArrayList<>();
   private final ServerGroup gateways = createGateways();
 
+  /** Whether a connected gateway reports its progress, as one that runs does. */
+  private boolean reportsProgress = true;
+
+  private boolean acceptsConnections;
+
   @Test
   void staysWithTheGatewayThatAnswersFirst() {
     Duration elapsed = fetch(10_000, 20);
@@ -57,7 +62,7 @@ class HedgingTest {
   @Test
   void waitsForASlowAnswerOnAnOpenConnection() {
     fetch(20);
-    fetch(1_300);
+    fetch(3_000);
 
     assertThat(requestedUrls).containsExactly(requestedUrls.get(0), requestedUrls.get(0));
   }
@@ -65,13 +70,38 @@ class HedgingTest {
   @Test
   void waitsForASlowFirstAnswerAfterAQuickHandshake() {
     loop.schedule(Duration.ofMillis(20), () -> connectedUrls.add(requestedUrls.getFirst()));
-    fetch(1_300);
+    fetch(3_000);
 
     assertThat(requestedUrls).hasSize(1);
   }
 
   @Test
+  void waitsASecondForTheHandshakeOfAGatewayThatAcceptedTheConnection() {
+    acceptsConnections = true;
+    fetch(950);
+
+    assertThat(requestedUrls).hasSize(1);
+  }
+
+  @Test
+  void leavesAGatewayThatAcceptsConnectionsAndNeverAnswers() {
+    acceptsConnections = true;
+
+    assertThat(fetch(60_000, 100)).isLessThan(Duration.ofMillis(1_200));
+    assertThat(abortedUrls).containsExactly(requestedUrls.get(0));
+  }
+
+  @Test
+  void leavesAGatewayWithinTwoSecondsOfItsLastReportOfProgress() {
+    fetch(20);
+    loop.schedule(Duration.ofMillis(1_500), () -> reportsProgress = false);
+
+    assertThat(fetch(60_000, 100)).isBetween(Duration.ofMillis(2_800), Duration.ofMillis(3_400));
+  }
+
+  @Test
   void leavesAConnectedGatewayThatWentSilentWithinTwoSeconds() {
+    reportsProgress = false;
     fetch(20);
     Duration elapsed = fetch(60_000, 100);
     fetch(20);
@@ -84,6 +114,7 @@ class HedgingTest {
 
   @Test
   void hedgesTwiceInAllWhileEveryAnswerIsSlow() {
+    reportsProgress = false;
     fetch(20);
     fetch(4_500, 4_500);
     fetch(4_500, 4_500);
@@ -121,13 +152,34 @@ class HedgingTest {
           public Cancellable send(
               String url, HttpRequest request, Duration timeout, Listener listener) {
             requestedUrls.add(url);
-            return loop.schedule(
-                responseTimes.remove(),
-                () -> {
-                  connectedUrls.add(url);
-                  listener.onHeaders(200, Map.of());
-                  listener.onEnd();
-                });
+            Cancellable reports =
+                loop.scheduleRepeating(
+                    Duration.ofMillis(700),
+                    () -> {
+                      if (reportsProgress
+                          && isConnected(url)
+                          && request.requestsProgressReports()) {
+                        listener.onProgress();
+                      }
+                    });
+            Cancellable response =
+                loop.schedule(
+                    responseTimes.remove(),
+                    () -> {
+                      reports.cancel();
+                      connectedUrls.add(url);
+                      listener.onHeaders(200, Map.of());
+                      listener.onEnd();
+                    });
+            return () -> {
+              reports.cancel();
+              response.cancel();
+            };
+          }
+
+          @Override
+          public boolean isAccepted(String url) {
+            return acceptsConnections || isConnected(url);
           }
 
           @Override

@@ -96,6 +96,39 @@ class SilentGatewayTest {
   }
 
   @Test
+  void busyStreamContinuesAtAnotherWithinFourSeconds() {
+    ChannelViewer.Subscription<CreditRecord> credits = openBusyStream();
+    findGateway(shop).pause();
+
+    Duration elapsed =
+        measureDuration(
+            () -> {
+              payShop("last");
+              assertThat(credits.poll(Duration.ofMinutes(1))).hasSize(1);
+            });
+
+    assertThat(elapsed).isLessThan(Duration.ofSeconds(4));
+  }
+
+  @Test
+  void busyStreamKeepsItsGatewayThroughAPauseOfItsPayersAndAnOutageOfItsZone() {
+    ChannelViewer.Subscription<CreditRecord> credits = openBusyStream();
+
+    List<String> paths =
+        shop.recordRequests(
+            () -> {
+              cluster.listReplicas(1).forEach(Host::pause);
+              assertThat(credits.poll(Duration.ofSeconds(15))).isEmpty();
+              cluster.listReplicas(1).forEach(Host::resume);
+              assertThat(credits.poll(Duration.ofMinutes(2))).isEmpty();
+              payShop("last");
+              assertThat(credits.poll(TIMEOUT)).hasSize(1);
+            });
+
+    assertThat(paths).isEmpty();
+  }
+
+  @Test
   void laggingStreamContinuesAtAnotherWithNoGap() {
     ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
     payShop("first");
@@ -113,6 +146,17 @@ class SilentGatewayTest {
     assertThat(received)
         .extracting(CreditRecord::getCreditSequence)
         .isEqualTo(LongStream.rangeClosed(1, 13).boxed().toList());
+  }
+
+  /** Returns a stream that has just delivered a credit every 100 ms for 5 s. */
+  private ChannelViewer.Subscription<CreditRecord> openBusyStream() {
+    ChannelViewer.Subscription<CreditRecord> credits = shop.getViewer().subscribe(Chain.CREDITS, 1);
+    for (int index = 0; index < 50; index++) {
+      simulation.runFor(Duration.ofMillis(100));
+      payShop("order " + index);
+      assertThat(credits.poll(TIMEOUT)).hasSize(1);
+    }
+    return credits;
   }
 
   private void payShop(String reference) {

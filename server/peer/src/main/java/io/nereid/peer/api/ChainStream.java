@@ -1,34 +1,27 @@
 package io.nereid.peer.api;
 
-import java.util.function.Supplier;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ReadAuthorization;
-import io.nereid.protocol.codec.Codec;
-import io.nereid.protocol.codec.Decoder;
-import io.nereid.protocol.codec.Encoder;
-import io.nereid.protocol.codec.Json;
-import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
-import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
-
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one chain, with no gap or duplicate. It writes the records that are pushed to
- * it, and reads pages for those that it missed. Its memory is bounded, so a slow reader only delays
- * itself. Owned by the event loop.
+ * Streams one chain, with no gap or duplicate. It writes the records that are pushed to it, and
+ * reads pages for those that it missed. Its memory is bounded, so a slow reader only delays itself.
+ * Owned by the event loop.
  */
 public final class ChainStream {
   public static final ApiError TOO_MANY_STREAMS =
@@ -36,8 +29,6 @@ public final class ChainStream {
 
   /** Of the pages that one stream reads at a time, together. */
   private static final int MAX_FETCHED_RECORDS = 4 * PageFetch.MAX_PAGE_LIMIT;
-
-  
 
   private static final long MIN_RETRY_MILLIS = 100;
   private static final long MAX_RETRY_MILLIS = 2_000;
@@ -54,10 +45,9 @@ public final class ChainStream {
     boolean isCurrent();
 
     void unsubscribe();
+  }
 
-    }
-
-/** What the streams of one event loop share. */
+  /** What the streams of one event loop share. */
   public static final class Context {
     private final EventLoop loop;
     private final Duration keepAliveInterval;
@@ -82,8 +72,8 @@ public final class ChainStream {
   private final Source source;
   private final StreamBudget budget;
   private final PushedRecords pushedRecords;
-private final StreamFormat format;
-private final KeepAliveSchedule keepAlives;
+  private final StreamFormat format;
+  private final KeepAliveSchedule keepAlives;
   private Cancellable timer = () -> {};
   private long timerTime;
   private long nextSequence;
@@ -97,7 +87,9 @@ private final KeepAliveSchedule keepAlives;
   /** The stream ends after {@code lifetime}, which this node's wall clock may not know. */
   public ChainStream(
       Context context,
-      HttpExchange exchange, ChainName chain, long from,
+      HttpExchange exchange,
+      ChainName chain,
+      long from,
       ReadAuthorization token,
       Duration lifetime,
       Source source) {
@@ -112,7 +104,11 @@ private final KeepAliveSchedule keepAlives;
             token.request().channel().zone(), _ -> new StreamBudget(context.loop));
     this.pushedRecords = new PushedRecords(context.pool);
     this.format = StreamFormat.select(exchange.getRequest(), chain);
-    this.keepAlives = new KeepAliveSchedule(context.loop.nanoTime(), context.keepAliveInterval.toNanos(), format == StreamFormat.FRAMES);
+    this.keepAlives =
+        new KeepAliveSchedule(
+            context.loop.nanoTime(),
+            context.keepAliveInterval.toNanos(),
+            format == StreamFormat.FRAMES);
   }
 
   /** Throws an {@link ApiException} if the server has no room for another stream. */

@@ -44,7 +44,8 @@ final class KeepAliveSchedule {
   }
 
   void recordRecords(long now) {
-    meanGapNanos += (Math.min(now - recordTime, maxIntervalNanos) - meanGapNanos) / SMOOTHING_DIVISOR;
+    meanGapNanos +=
+        (Math.min(now - recordTime, maxIntervalNanos) - meanGapNanos) / SMOOTHING_DIVISOR;
     recordTime = now;
     recordKeepAlive(now);
   }

@@ -25,7 +25,8 @@ enum StreamFormat {
             for (Object record : records) {
               if (record instanceof Bytes || record instanceof CreditRecord) {
                 // Jackson allocates several times the output.
-                JsonTranscoder.transcode(CreditRecord.class, new Decoder(encodeCredit(record)), out);
+                JsonTranscoder.transcode(
+                    CreditRecord.class, new Decoder(encodeCredit(record)), out);
               } else {
                 out.writeRaw(Json.encode(record));
               }

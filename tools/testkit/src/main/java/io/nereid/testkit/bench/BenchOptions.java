@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param coordinator where shard 0 listens for the others; null if there is one shard
  * @param startAt the earliest start of the warm-up; null for as soon as every shard is ready
  * @param loopCount the generator's event loops
- * @param firstMerchant if not null, each payment is a wallet's visit, and the accounts from this
- *     one on listen
+ * @param firstMerchant the hot merchant's account, which the other merchants follow. Only those of
+ *     {@code clients} that listen use it
  * @param historyRate the cold pages a second that are read in the middle half, or null
  * @param killLeader whether to kill the busiest zone's leader halfway
  */
@@ -32,8 +32,19 @@ public record BenchOptions(
     @Nullable InetSocketAddress coordinator,
     @Nullable Instant startAt,
     int loopCount,
-    @Nullable Integer firstMerchant,
+    Clients clients,
+    int firstMerchant,
     @Nullable Double historyRate,
     boolean killLeader,
     @Nullable Path resultsFile,
-    @Nullable Path balancesFile) {}
+    @Nullable Path balancesFile) {
+  /** Who pays, and who verifies the credits. */
+  public enum Clients {
+    /** Submitters send batches, and no merchant listens. */
+    BATCH,
+    /** Like {@link #BATCH}, but the hot merchant listens through a gateway. */
+    STREAM,
+    /** Each payment is a wallet's visit, and every merchant listens. */
+    WALLETS
+  }
+}

@@ -32,6 +32,7 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   private final LongAdder sentCount = new LongAdder();
   private final Map<String, LongAdder> retryCauses = new ConcurrentHashMap<>();
   private @Nullable WalletRecorder wallets;
+  private boolean hasVisits;
   private LaunchWorkload.@Nullable Accounts launch;
   private long quarterNanos;
   private long finalCount;
@@ -70,7 +71,7 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
   public void onOffered(Payment payment, long latenessNanos) {
     if (loadStarted) {
       stalls.recordOffer(payment);
-      if (wallets == null && payment.offsetNanos() >= 0) {
+      if (!hasVisits && payment.offsetNanos() >= 0) {
         Histograms.recordNanos(lateness, latenessNanos);
       }
     }
@@ -89,18 +90,22 @@ final class BenchRecorder implements LoadObserver, SubmitterObserver {
     tally.recordStall(stalls.recordResult(result));
     boolean isMeasured = result.payment().offsetNanos() >= 0;
     finalCount += isMeasured && result.status() == PaymentResult.Status.FINAL ? 1 : 0;
-    if (isMeasured && wallets != null) {
+    if (!isMeasured) {
+      return;
+    }
+    if (wallets != null) {
       wallets.recordResult(result);
-    } else if (isMeasured) {
+    } else {
       recordResult(result);
-      if (result.status() == PaymentResult.Status.FINAL) {
-        recordAdmitted(result.payment(), result.latencyNanos());
-      }
+    }
+    if (!hasVisits && result.status() == PaymentResult.Status.FINAL) {
+      recordAdmitted(result.payment(), result.latencyNanos());
     }
   }
 
   /** From now on, a payment to a merchant is complete only once that merchant has verified it. */
-  WalletRecorder recordWallets(IntPredicate isMerchant) {
+  WalletRecorder recordWallets(IntPredicate isMerchant, boolean hasVisits) {
+    this.hasVisits = hasVisits;
     wallets = new WalletRecorder(isMerchant, this);
     return wallets;
   }

@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.testkit.bench.BenchOptions.Clients;
 import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.GeneratedWorkload;
 import io.nereid.testkit.load.LaunchWorkload;
@@ -81,7 +82,7 @@ public final class Benchmark {
             ShardExchange.join(options.shard(), options.coordinator(), settings.toString());
         LoadRuntime runtime =
             new LoadRuntime(
-                options.firstMerchant() == null ? target.config() : target.getDirectConfig(),
+                options.clients() == Clients.BATCH ? target.config() : target.getDirectConfig(),
                 options.loopCount(),
                 options.submitter(),
                 recorder)) {
@@ -163,10 +164,9 @@ public final class Benchmark {
 
   private @Nullable WalletClients startWallets(LoadRuntime runtime, LoadEngine engine)
       throws IOException, InterruptedException {
-    Integer firstMerchant = options.firstMerchant();
-    return firstMerchant == null
+    return options.clients() == Clients.BATCH
         ? null
-        : WalletClients.start(target, options, firstMerchant, runtime, engine, recorder);
+        : WalletClients.start(target, options, runtime, engine, recorder);
   }
 
   private Measurement measureLoad(
@@ -191,7 +191,7 @@ public final class Benchmark {
             () ->
                 wallets == null
                     ? engine.offerLoad(startTime, LoadEngine.PAYMENT_TIMEOUT)
-                    : engine.offerVisits(wallets.visits(), startTime, LoadEngine.PAYMENT_TIMEOUT));
+                    : wallets.offerLoad(engine, startTime));
 
     long quarterNanos = workload.getDuration().toNanos() / 4;
     CompletableFuture<Void> reads =
@@ -332,9 +332,9 @@ public final class Benchmark {
         workload.getInitialBalance(0),
         options.seed(),
         options.keySeed(),
-        options.firstMerchant() == null ? "batch" : "wallets",
+        options.clients().name().toLowerCase(Locale.ROOT),
         topology.listNames(NodeId.Role.GATEWAY).size(),
-        options.firstMerchant() != null
+        options.clients() == Clients.WALLETS
             ? "json"
             : options.submitter().format().name().toLowerCase(Locale.ROOT),
         options.submitter().backoff(),

@@ -1,6 +1,7 @@
 package io.nereid.testkit.bench;
 
 import io.nereid.testkit.bench.merchants.Merchants;
+import io.nereid.testkit.load.ExpectedAccounts;
 import io.nereid.testkit.load.LaunchWorkload;
 import io.nereid.testkit.load.LoadEngine;
 import io.nereid.testkit.load.LoadObserver;
@@ -8,10 +9,18 @@ import io.nereid.testkit.load.LoadRuntime;
 import io.nereid.testkit.load.ReferenceClock;
 import io.nereid.testkit.load.WalletVisits;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The shoppers and the listening merchants of a run with {@code --clients wallets}. */
-record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder recorder)
+/**
+ * The listening merchants of a run, and its shoppers' {@code visits} unless they pay in batches.
+ */
+record WalletClients(
+    @Nullable WalletVisits visits,
+    ReferenceClock clock,
+    Merchants merchants,
+    WalletRecorder recorder)
     implements AutoCloseable {
   /** Enough loops for a slow machine, on which a visit takes 4 ms. */
   private static final int VISITS_PER_SECOND_PER_LOOP = 230;
@@ -20,7 +29,6 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
   static WalletClients start(
       BenchTarget target,
       BenchOptions options,
-      int firstMerchant,
       LoadRuntime runtime,
       LoadEngine engine,
       BenchRecorder benchRecorder)
@@ -30,12 +38,17 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
       clock.followLedger(runtime.startClient("clock"));
     }
     LaunchWorkload.Accounts launch = options.workload().getLaunchAccounts();
+    boolean hasVisits = options.clients() == BenchOptions.Clients.WALLETS;
+    int firstMerchant = options.firstMerchant();
     int merchantsEnd =
-        launch == null ? options.workload().getAccountCount() : launch.floatAccount();
+        !hasVisits
+            ? firstMerchant + 1
+            : launch == null ? options.workload().getAccountCount() : launch.floatAccount();
     int[] accounts =
         IntStream.range(firstMerchant, merchantsEnd).filter(options.shard()::ownsAccount).toArray();
     WalletRecorder recorder =
-        benchRecorder.recordWallets(account -> account >= firstMerchant && account < merchantsEnd);
+        benchRecorder.recordWallets(
+            account -> account >= firstMerchant && account < merchantsEnd, hasVisits);
     double rate = options.workload().computeMeanRate() / options.shard().count();
     Merchants merchants = new Merchants(clock, recorder);
     try {
@@ -53,14 +66,26 @@ record WalletClients(WalletVisits visits, Merchants merchants, WalletRecorder re
             1,
             Runtime.getRuntime().availableProcessors());
     return new WalletClients(
-        new WalletVisits(target.config(), loopCount, clock, recorder, runtime::reportFailure),
+        hasVisits
+            ? new WalletVisits(target.config(), loopCount, clock, recorder, runtime::reportFailure)
+            : null,
+        clock,
         merchants,
         recorder);
   }
 
+  /** Must be called on the loop of {@code engine}. */
+  CompletableFuture<ExpectedAccounts> offerLoad(LoadEngine engine, long startTime) {
+    return visits == null
+        ? engine.offerOrders(clock, startTime, LoadEngine.PAYMENT_TIMEOUT)
+        : engine.offerVisits(visits, startTime, LoadEngine.PAYMENT_TIMEOUT);
+  }
+
   @Override
   public void close() {
-    visits.close();
+    if (visits != null) {
+      visits.close();
+    }
     merchants.close();
   }
 }

@@ -33,6 +33,11 @@ public abstract class ForwardingListener implements HttpClient.Listener {
   }
 
   @Override
+  public void onProgress() {
+    target.onProgress();
+  }
+
+  @Override
   public void onUnsent() {
     target.onUnsent();
   }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,19 @@ public final class LoadEngine {
    */
   public CompletableFuture<ExpectedAccounts> offerLoad(long startTime, Duration drainTimeout) {
     return offerLoad(SigningPipeline::new, startTime, drainTimeout);
+  }
+
+  /** Like {@link #offerLoad}, with an {@link OrderReference} in each payment. */
+  public CompletableFuture<ExpectedAccounts> offerOrders(
+      ReferenceClock clock, long startTime, Duration drainTimeout) {
+    Function<Payment, String> references =
+        payment ->
+            new OrderReference(payment.index(), clock.toMicros(startTime + payment.offsetNanos()))
+                .toString();
+    return offerLoad(
+        (_, receiver) -> new SigningPipeline(context, receiver, references),
+        startTime,
+        drainTimeout);
   }
 
   /** Like {@link #offerLoad}, with each payment as one of {@code visits}. */

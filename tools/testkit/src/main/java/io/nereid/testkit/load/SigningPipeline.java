@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +41,20 @@ final class SigningPipeline implements SubmissionPath {
 
   private final LoadContext context;
   private final EventLoop loop;
+  private final Function<Payment, String> references;
   private final List<Route> routes = new ArrayList<>();
   private final Deque<Task> runningTasks = new ArrayDeque<>();
   private Task nextTask = new Task();
 
   SigningPipeline(LoadContext context, BiConsumer<Attempt, Outcome> receiver) {
+    this(context, receiver, _ -> "");
+  }
+
+  SigningPipeline(
+      LoadContext context,
+      BiConsumer<Attempt, Outcome> receiver,
+      Function<Payment, String> references) {
+    this.references = references;
     this.context = context;
     this.loop = context.getLoop();
     for (Submitter submitter : context.listLoadSubmitters()) {
@@ -56,6 +66,11 @@ final class SigningPipeline implements SubmissionPath {
               new Mailbox<>(
                   submitterLoop, loop, item -> receiver.accept(item.attempt, item.outcome))));
     }
+  }
+
+  @Override
+  public String getReference(Payment payment) {
+    return references.apply(payment);
   }
 
   @Override

@@ -99,6 +99,11 @@ final class VisitTracer implements HttpClient {
   }
 
   @Override
+  public boolean isAccepted(String baseUrl) {
+    return http.isAccepted(baseUrl);
+  }
+
+  @Override
   public void abortConnecting(String baseUrl) {
     observer.onRequestFailure("slow_gateway");
     http.abortConnecting(baseUrl);
