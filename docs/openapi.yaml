@@ -398,7 +398,7 @@ paths:
       operationId: streamCredits
       tags: [zone]
       description: >-
-        Stream the credit chain in the same way.
+        Stream the credit chain in the same way, or in the binary frames of protocol.md if `Accept` names them.
       security: [{ readToken: [] }]
       parameters:
         - $ref: '#/components/parameters/address'
@@ -408,6 +408,7 @@ paths:
           description: Success
           content:
             application/x-ndjson: { schema: { $ref: 'schemas.json#/CreditRecord' } }
+            application/vnd.nereid.frames: {}
         default: { $ref: '#/components/responses/Error' }
   /v1/channels/{address}/evidence:
     get:

@@ -19,10 +19,11 @@ import { ConnectionMonitor, type ConnectionState } from './connection-monitor.js
 import { type CallOptions, ignoreTimeout, linkSignals, sleep, waitUnlessAborted } from './deadline.js';
 import { type ChainEntry, type ChainFormat, DEBIT_CHAIN } from './entries.js';
 import { ConnectionError, decodeAnswer, isTransient, SilenceError } from './http.js';
-import { readLineBatches } from './lines.js';
 import type { NodeRequest } from './node-group.js';
+import { readStreamBatches } from './stream-batches.js';
 import { StreamLag } from './stream-lag.js';
 import { StreamResumption } from './stream-resumption.js';
+import { StreamSplitter } from './stream-splitter.js';
 
 export const MAX_PAGE_SIZE = 1000;
 /** About 40 KB, which takes under 3 s at 128 kbit/s. */
@@ -284,7 +285,7 @@ export class Chain<E extends ChainEntry> {
     }
   }
 
-  /** Catches up with binary pages, which are cheaper to decode, then reads the live stream. */
+  /** Catches up with pages, whose size suits the link, then reads the live stream. */
   async *#followChain(
     cursor: Cursor,
     lag: StreamLag,
@@ -311,14 +312,26 @@ export class Chain<E extends ChainEntry> {
     signal: AbortSignal | undefined,
   ): AsyncGenerator<readonly E[]> {
     const path = `${this.format.path}/stream?from=${cursor.sequence}`;
-    const batches = readLineBatches((readSignal) => this.endpoint.streamChunks(path, readSignal), signal);
+    const splitter = new StreamSplitter();
+    const batches = readStreamBatches(
+      (readSignal) => this.endpoint.streamChunks(path, readSignal, splitter),
+      splitter,
+      signal,
+    );
     lag.recordOpening(performance.now());
-    for await (const { lines, arrivalTime } of batches) {
+    for await (const { items, arrivalTime } of batches) {
       const records = decodeAnswer('a stream', () =>
-        lines.map((line) => parseJson(this.format.recordCodec, line)),
+        items.flatMap((item) =>
+          typeof item === 'string'
+            ? [parseJson(this.format.recordCodec, item)]
+            : this.format.decodePage(item).records,
+        ),
       );
       const entries = await waitUnlessAborted(this.#verifyRecords(records), signal);
-      const isMarked = (index: number) => parseJson(StreamMark, lines[index] ?? '').finalityUnknown === true;
+      const isMarked = (index: number) => {
+        const item = items[index];
+        return typeof item !== 'string' || parseJson(StreamMark, item).finalityUnknown === true;
+      };
       yield await this.#storeEntries(
         entries.map((entry, index) => applyFinalityMark(entry, () => isMarked(index))),
       );

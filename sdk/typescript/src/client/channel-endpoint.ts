@@ -8,6 +8,7 @@ import { type CallOptions, linkSignals } from './deadline.js';
 import { BINARY_MEDIA_TYPE, hasErrorCode } from './http.js';
 import type { Network, SingleWatchtower } from './network.js';
 import type { NodeGroup, NodeRequest } from './node-group.js';
+import { FRAMES_MEDIA_TYPE, LINES_MEDIA_TYPE, type StreamSplitter } from './stream-splitter.js';
 
 /** Half of the 10 minutes that nodes allow, so that the clock may be off in either direction. */
 const TOKEN_LIFETIME_MILLIS = 300_000;
@@ -104,15 +105,22 @@ export class ChannelEndpoint {
   }
 
   /** Makes one attempt, which ends without a chunk if its token needed renewal. */
-  async *streamChunks(subpath: string, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array> {
+  async *streamChunks(
+    subpath: string,
+    signal: AbortSignal | undefined,
+    splitter: StreamSplitter,
+  ): AsyncGenerator<Uint8Array> {
     const authorization = await this.#getToken();
     try {
       yield* this.#streamNodes.streamChunks({
         path: this.#getPath(subpath),
-        headers: { authorization },
+        // A node sends lines for states, whatever is accepted.
+        headers: { authorization, accept: FRAMES_MEDIA_TYPE },
         signal,
         idleTimeoutMillis: this.network.streamIdleMillis,
-        expectedMediaType: 'application/x-ndjson',
+        getIdleTimeoutMillis: () =>
+          this.network.topology.gateways.length > 0 ? splitter.timeoutMillis : Infinity,
+        expectedMediaTypes: [FRAMES_MEDIA_TYPE, LINES_MEDIA_TYPE],
       });
     } catch (error) {
       if (!(await this.#renewToken(error, authorization))) throw error;

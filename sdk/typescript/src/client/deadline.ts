@@ -33,7 +33,8 @@ export class Deadline {
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
-    private readonly timeoutMillis: number,
+    /** A change applies from the next `restartTimer`. */
+    public timeoutMillis: number,
     private readonly parent?: AbortSignal,
   ) {
     // A larger delay overflows setTimeout, which then fires at once.

@@ -81,11 +81,15 @@ export function decodeAnswer<T>(description: string, decodeBody: () => T): T {
 }
 
 /** Treats a successful response of another media type, such as a proxy's page, as a lost one. */
-export function requireMediaType(url: string, { status, headers }: FetchResponse, expected: string): void {
+export function requireMediaType(
+  url: string,
+  { status, headers }: FetchResponse,
+  expected: readonly string[],
+): void {
   const contentType = headers?.get('content-type');
-  if (status === 200 && headers && !contentType?.startsWith(expected))
+  if (status === 200 && headers && !expected.some((type) => contentType?.startsWith(type)))
     throw new ConnectionError(
-      `${url}: the answer is not from a Nereid node: content-type is ${contentType}, expected ${expected}`,
+      `${url}: the answer is not from a Nereid node: content-type is ${contentType}, expected ${expected.join(' or ')}`,
     );
 }
 

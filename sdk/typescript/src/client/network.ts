@@ -18,7 +18,8 @@ export interface ClientOptions extends TopologyOptions {
   readonly fetch?: Fetch;
   /**
    * Returns the time since the device's boot, which setting the wall clock must not change. With it, a wallet
-   * pays without reading its channel first. `loadClient` supplies it.
+   * pays without reading its channel first. `loadClient` supplies it. In a browser, return the time at which your
+   * server sent the page, plus `performance.now()`.
    */
   readonly getUptimeMillis?: () => number;
 }

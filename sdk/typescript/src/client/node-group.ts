@@ -57,7 +57,9 @@ export interface NodeRequest {
   readonly signal: AbortSignal | undefined;
   readonly idleTimeoutMillis?: number;
   /** Identifies a node's response if its body may stay empty for long. */
-  readonly expectedMediaType?: string;
+  readonly expectedMediaTypes?: readonly string[];
+  /** Is asked after each chunk, and can only shorten the idle timeout. */
+  readonly getIdleTimeoutMillis?: () => number;
   /** Returns false once the request must not be sent to a further node. */
   readonly canRepeat?: () => boolean;
   /** Receives the headers of each attempt's response. */
@@ -158,10 +160,14 @@ export class NodeGroup {
       request.onHeaders?.(response.headers);
       if (response.status !== 200) headerDelayMillis = parseRetryAfterMillis(response.headers);
       this.canStream = response.body !== undefined;
-      if (request.expectedMediaType) requireMediaType(url, response, request.expectedMediaType);
+      if (request.expectedMediaTypes) requireMediaType(url, response, request.expectedMediaTypes);
       // The empty chunk says that a node has accepted the request.
       if (response.status === 200) yield new Uint8Array();
-      yield* readBody(url, response, idleDeadline);
+      for await (const chunk of readBody(url, response, idleDeadline)) {
+        yield chunk;
+        const promisedMillis = request.getIdleTimeoutMillis?.() ?? Infinity;
+        idleDeadline.timeoutMillis = Math.min(idleMillis, promisedMillis + slowLinkMillis);
+      }
       isComplete = true;
     } catch (cause) {
       const isTimedOut = idleDeadline.signal.aborted;
@@ -176,7 +182,7 @@ export class NodeGroup {
         this.reportFailure(error, index);
         this.#failingSince = Math.min(
           this.#failingSince,
-          Math.max(startTime, performance.now() - idleMillis),
+          Math.max(startTime, performance.now() - idleDeadline.timeoutMillis),
         );
       } else if (isUnanswered && index === this.#index && performance.now() - startTime >= OUTAGE_MILLIS) {
         // Otherwise calls with short timeouts would never leave a silent node.

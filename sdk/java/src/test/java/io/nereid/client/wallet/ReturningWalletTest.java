@@ -1,13 +1,24 @@
 package io.nereid.client.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ExitView;
+import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.grant.Limits;
+import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +80,96 @@ class ReturningWalletTest {
     assertReadsFirst(alice.recordRequests(() -> payShop("first in a row")));
     alice.getHost().restart();
     assertThat(alice.recordRequests(() -> payShop("second in a row"))).hasSize(1);
+  }
+
+  @Test
+  void oldCopyOfTheStoreRepeatsNothingAndReportsAnotherAmount() {
+    DiskImage backup = alice.getHost().getDrive().copyImage();
+    restartAndPay();
+
+    restoreStore(alice, backup);
+    List<String> paths =
+        alice.recordRequests(() -> assertThat(alice.pay(shop, 5, "second").duplicate()).isTrue());
+    assertThat(paths.getFirst()).isEqualTo("/v1/transfers/batch");
+    restoreStore(alice, backup);
+    assertThatThrownBy(() -> alice.pay(shop, 6, "second"))
+        .isInstanceOf(ReferenceConflictException.class);
+
+    assertThat(shop.getBalance()).isEqualTo(10);
+  }
+
+  @Test
+  void reportsAPaymentOfAnotherCopyThatHasSpentTheRestAndExited() {
+    TestWallet copy = alice.restoreFromKey();
+    copy.pay(shop, 95, "second");
+    copy.join(copy.getCore().exit(TestWallet.TIMEOUT));
+    simulation.runFor(Duration.ofSeconds(10));
+    alice.getHost().start();
+
+    assertThat(alice.pay(shop, 95, "second").duplicate()).isTrue();
+    assertThat(alice.pay(shop, 1, "third").reason()).isEqualTo(AbandonReason.CHANNEL_EXITING);
+  }
+
+  @Test
+  void reportsAPaymentThatTheKeyHasMadeAfterAMove() {
+    TestWallet copy = alice.restoreFromKey();
+    copy.join(copy.getCore().exit(TestWallet.TIMEOUT));
+    copy.waitForExitPhase(ExitView.Phase.CHALLENGE_WINDOW);
+    TestWallet moved = alice.restoreInZone(1);
+    shop.pay(moved, 5, "top-up");
+    assertThat(moved.pay(shop, 5, "second").status()).isEqualTo(Status.FINAL);
+    alice.getHost().start();
+
+    assertThat(alice.pay(shop, 5, "second").duplicate()).isTrue();
+    assertThat(shop.getBalance()).isEqualTo(5);
+  }
+
+  /** Two copies and a device pay overlapping references, and keep returning to old stores. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void staleStoresPayEachReferenceOnce(long seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    alice.getHost().start();
+    List<TestWallet> payers =
+        List.of(
+            alice,
+            alice.restoreFromKey(),
+            alice.addDevice(new DeviceOptions(new Limits(90, 90, 0), Duration.ofDays(1), "phone")));
+    Map<TestWallet, List<DiskImage>> backups = new HashMap<>();
+    Map<String, Transfer> transfers = new HashMap<>();
+    int unreadCount = 0;
+    for (int step = 0; step < 40; step++) {
+      TestWallet payer = payers.get(random.nextInt(payers.size()));
+      List<DiskImage> images = backups.computeIfAbsent(payer, _ -> new ArrayList<>());
+      images.add(payer.getHost().getDrive().copyImage());
+      restoreStore(payer, images.get(random.nextInt(images.size())));
+      String reference = "r" + random.nextInt(30);
+      // The next step may interrupt this payment.
+      CompletableFuture<PaymentResult> result = payer.startPayment(shop, 1, reference);
+      if (random.nextInt(4) == 0) {
+        simulation.runFor(Duration.ofMillis(random.nextInt(10)));
+        continue;
+      }
+      List<String> paths = payer.recordRequests(() -> payer.join(result));
+      unreadCount += paths.indexOf("/v1/transfers/batch") == 0 ? 1 : 0;
+      assertThat(result.join().status()).isEqualTo(Status.FINAL);
+      Transfer terms = result.join().debit().terms();
+      assertThat(transfers.computeIfAbsent(reference, _ -> terms)).isEqualTo(terms);
+    }
+    simulation.runFor(Duration.ofSeconds(45));
+
+    assertThat(alice.joinAll(alice.startPayments(shop, "r", 30)))
+        .allMatch(result -> result.status() == Status.FINAL);
+    assertThat(shop.getBalance()).isEqualTo(35);
+    assertThat(unreadCount).isGreaterThan(2);
+  }
+
+  private static void restoreStore(TestWallet wallet, DiskImage image) {
+    if (wallet.getHost().isRunning()) {
+      wallet.getHost().crash();
+    }
+    wallet.getHost().getDrive().restoreImage(image);
+    wallet.getHost().start();
   }
 
   private static void assertReadsFirst(List<String> paths) {

@@ -9,12 +9,16 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ServerSelector;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.NetworkConditions;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,18 +118,24 @@ class SilentGatewayTest {
   void busyStreamKeepsItsGatewayThroughAPauseOfItsPayersAndAnOutageOfItsZone() {
     ChannelViewer.Subscription<CreditRecord> credits = openBusyStream();
 
-    List<String> paths =
-        shop.recordRequests(
-            () -> {
-              cluster.listReplicas(1).forEach(Host::pause);
-              assertThat(credits.poll(Duration.ofSeconds(15))).isEmpty();
-              cluster.listReplicas(1).forEach(Host::resume);
-              assertThat(credits.poll(Duration.ofMinutes(2))).isEmpty();
-              payShop("last");
-              assertThat(credits.poll(TIMEOUT)).hasSize(1);
+    Set<HttpRequest> requests = new HashSet<>();
+    simulation
+        .getNetwork()
+        .addResponseObserver(
+            response -> {
+              if (response.client() == shop.getHost()) {
+                requests.add(response.request());
+              }
             });
 
-    assertThat(paths).isEmpty();
+    cluster.listReplicas(1).forEach(Host::pause);
+    assertThat(credits.poll(Duration.ofSeconds(15))).isEmpty();
+    cluster.listReplicas(1).forEach(Host::resume);
+    assertThat(credits.poll(Duration.ofMinutes(2))).isEmpty();
+    payShop("last");
+    assertThat(credits.poll(TIMEOUT)).hasSize(1);
+
+    assertThat(requests).extracting(HttpRequest::query).containsExactly(Map.of("from", "1"));
   }
 
   @Test
