@@ -14,7 +14,8 @@ public final class ServerOptions {
       paramLabel = "N",
       description =
           "Zone servers, a multiple of 3; with 0, each replica is a process. Default: 0, except"
-              + " that bench takes 3 for every 16 zones if there are more than 4.")
+              + " that bench takes 3 for every 16 zones if there are more than 4, and with wallets at most 3"
+              + " for every 12,000 payments a second.")
   private @Nullable Integer serverCount;
 
   @Option(

@@ -10,6 +10,7 @@ import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.deploy.GroupLayout;
 import io.nereid.protocol.core.Ranges;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.Descriptors;
 import io.nereid.testkit.bench.BenchOptions;
 import io.nereid.testkit.bench.BenchOptions.Clients;
@@ -57,6 +58,9 @@ public final class BenchCommand implements Callable<Integer> {
   private static final int ZONES_PER_LOOP = 12;
   private static final int PROCESSORS_PER_LOOP = 4;
   private static final int MAX_LIGHT_RATE = 500;
+
+  /** What three servers carry at full size, with some margin. */
+  private static final int VISITS_PER_SECOND_PER_TRIPLE = 12_000;
 
   /** One loop would slow the funding of more accounts. */
   private static final int MAX_LIGHT_ACCOUNTS = 100_000;
@@ -206,7 +210,7 @@ public final class BenchCommand implements Callable<Integer> {
     ClusterOptions clusterOptions =
         serverOptions
             .applyTo(
-                ClusterOptions.ofZones(zoneCount), GroupLayout.getDefaultServerCount(zoneCount))
+                ClusterOptions.ofZones(zoneCount), chooseServerCount(zoneCount, options.workload()))
             .withJvmOptions(_ -> nodeJvmOptions)
             .withTls(clients != Clients.BATCH);
     clusterOptions =
@@ -293,6 +297,18 @@ public final class BenchCommand implements Callable<Integer> {
           "--launch-rate needs --clients wallets, and excludes --surge-rate and --history-rate");
     }
     return new LaunchWorkload(generated, launchRate);
+  }
+
+  /**
+   * Each group's rounds cost CPU time whatever they carry, and on one machine the gateways and the
+   * wallets need it (journal/one-machine.md).
+   */
+  private int chooseServerCount(int zoneCount, Workload workload) {
+    int recommended = GroupLayout.getDefaultServerCount(zoneCount);
+    int tripleCount = (int) Math.ceil(workload.computeMeanRate() / VISITS_PER_SECOND_PER_TRIPLE);
+    return clients == Clients.WALLETS
+        ? Math.min(recommended, NodeId.REPLICAS_PER_ZONE * tripleCount)
+        : recommended;
   }
 
   /**
