@@ -136,13 +136,19 @@ class ReturningWalletTest {
             alice.restoreFromKey(),
             alice.addDevice(new DeviceOptions(new Limits(90, 90, 0), Duration.ofDays(1), "phone")));
     Map<TestWallet, List<DiskImage>> backups = new HashMap<>();
+    for (TestWallet payer : payers) {
+      // After these, its store does not expect another device.
+      payer.joinAll(payer.startPayments(shop, payer.getHost() + "-", 3));
+      simulation.runFor(Duration.ofSeconds(1));
+      backups.put(payer, new ArrayList<>(List.of(payer.getHost().getDrive().copyImage())));
+    }
     Map<String, Transfer> transfers = new HashMap<>();
     int unreadCount = 0;
     for (int step = 0; step < 40; step++) {
       TestWallet payer = payers.get(random.nextInt(payers.size()));
-      List<DiskImage> images = backups.computeIfAbsent(payer, _ -> new ArrayList<>());
+      List<DiskImage> images = backups.get(payer);
       images.add(payer.getHost().getDrive().copyImage());
-      restoreStore(payer, images.get(random.nextInt(images.size())));
+      restoreStore(payer, images.get(random.nextBoolean() ? 0 : random.nextInt(images.size())));
       String reference = "r" + random.nextInt(30);
       // The next step may interrupt this payment.
       CompletableFuture<PaymentResult> result = payer.startPayment(shop, 1, reference);
@@ -160,8 +166,8 @@ class ReturningWalletTest {
 
     assertThat(alice.joinAll(alice.startPayments(shop, "r", 30)))
         .allMatch(result -> result.status() == Status.FINAL);
-    assertThat(shop.getBalance()).isEqualTo(35);
-    assertThat(unreadCount).isGreaterThan(2);
+    assertThat(shop.getBalance()).isEqualTo(44);
+    assertThat(unreadCount).isGreaterThan(5);
   }
 
   private static void restoreStore(TestWallet wallet, DiskImage image) {
