@@ -113,6 +113,10 @@ final class Backend {
     leader = null;
   }
 
+  @Nullable NodeId getLeader() {
+    return leader;
+  }
+
   boolean hasLeader() {
     return leader != null;
   }

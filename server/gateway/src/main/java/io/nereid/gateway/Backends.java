@@ -89,6 +89,10 @@ final class Backends {
     return sessions.values().stream().mapToInt(GroupSession::countSubscribers).sum();
   }
 
+  Calls getCalls() {
+    return calls;
+  }
+
   PageReader getPages() {
     return pages;
   }

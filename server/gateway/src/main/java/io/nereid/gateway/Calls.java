@@ -29,6 +29,7 @@ final class Calls {
   private final BiConsumer<NodeId, GatewayTopics.Notice> noticeListener;
   private final SplitResult.Budget splitBudget = new SplitResult.Budget();
   private final LongConsumer roundTripTimer;
+  private BiConsumer<NodeId, GatewayTopics.PeerLoad> peerLoadListener = (_, _) -> {};
   private final Map<Long, Listener> listeners = new HashMap<>();
 
   /** Starts at random, so that a result for an earlier process matches no call. */
@@ -53,6 +54,10 @@ final class Calls {
 
   Outbox<GatewayTopics.Request> getOutbox() {
     return outbox;
+  }
+
+  void setPeerLoadListener(BiConsumer<NodeId, GatewayTopics.PeerLoad> listener) {
+    peerLoadListener = listener;
   }
 
   void recordRoundTrip(long nanos) {
@@ -81,6 +86,7 @@ final class Calls {
             notify(failure.id(), it -> it.onFailure(sender, decodeError(sender, failure)));
         case GatewayTopics.Part part -> notify(part.id(), it -> it.onPart(sender, part));
         case GatewayTopics.Notice notice -> noticeListener.accept(sender, notice);
+        case GatewayTopics.PeerLoad peers -> peerLoadListener.accept(sender, peers);
       }
     }
   }

@@ -8,6 +8,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.EdgeControl;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
@@ -49,7 +50,7 @@ public final class GatewayNode {
       Topology topology,
       GatewayOptions options,
       BooleanSupplier isWarm,
-      BooleanSupplier isBusy) {
+      EdgeControl edge) {
     this.env = env;
     this.networkId = genesis.computeNetworkId();
 
@@ -57,13 +58,12 @@ public final class GatewayNode {
     this.ledgerProbe = new LedgerProbe(backends.getLedgerHead());
 
     this.guard = new ClientGuard(env.loop(), options, !topology.listPublicHosts().isEmpty());
-    this.readGuard = new ReadGuard(env.loop(), options.channelReadsPerSecond(), isBusy);
+    this.readGuard = new ReadGuard(env.loop(), options.channelReadsPerSecond(), edge::tryAdmitPage);
     this.isWarm = isWarm;
   }
 
   /**
-   * Starts the core on the event loop's thread. It is ready once {@code isWarm} is true, and
-   * refuses history while {@code isBusy} is.
+   * Starts the core on the event loop's thread. It is ready once {@code isWarm} is true.
    */
   public static GatewayNode start(
       Environment env,
@@ -71,8 +71,9 @@ public final class GatewayNode {
       Topology topology,
       GatewayOptions options,
       BooleanSupplier isWarm,
-      BooleanSupplier isBusy) {
-    GatewayNode node = new GatewayNode(env, genesis, topology, options, isWarm, isBusy);
+      EdgeControl edge) {
+    GatewayNode node = new GatewayNode(env, genesis, topology, options, isWarm, edge);
+    LoadReporter.start(env.loop(), node.backends, edge);
     env.router()
         .addRoute(
             "GET",

@@ -18,12 +18,12 @@ final class ReadGuard {
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "this gateway is too busy to read history", 1_000);
 
   private final RateLimiter<Address> limiter;
-  private final BooleanSupplier isBusy;
+  private final BooleanSupplier pageAdmission;
   private final LongAdder shedCount = new LongAdder();
 
-  ReadGuard(EventLoop loop, int channelReadsPerSecond, BooleanSupplier isBusy) {
+  ReadGuard(EventLoop loop, int channelReadsPerSecond, BooleanSupplier pageAdmission) {
     this.limiter = new RateLimiter<>(loop, channelReadsPerSecond, ReadGuard::computeKey);
-    this.isBusy = isBusy;
+    this.pageAdmission = pageAdmission;
   }
 
   /**
@@ -34,7 +34,7 @@ final class ReadGuard {
     // A wallet needs its lookups before it can pay.
     if (arguments instanceof HistoryOperations.PageRead page
         && !page.query().isLookup()
-        && isBusy.getAsBoolean()) {
+        && !pageAdmission.getAsBoolean()) {
       shedCount.increment();
       throw new ApiException(BUSY);
     }

@@ -20,6 +20,8 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.EdgeControl;
+import io.nereid.runtime.http.EdgeLoad;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
@@ -37,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 
 /**
@@ -57,7 +60,9 @@ abstract class ScriptedNetwork {
   final List<Frame> frames = new ArrayList<>();
   final Topology topology =
       Topologies.addGateways(Topologies.formGroups(Topologies.create(2, 3), 2), 1);
+  final List<EdgeLoad> peerLoads = new ArrayList<>();
   boolean isBusy;
+  @Nullable EdgeLoad load;
 
   private final Genesis genesis = createGenesis();
   private final Host client = simulation.addClient("client", _ -> {});
@@ -175,13 +180,30 @@ abstract class ScriptedNetwork {
     if (name.equals(GATEWAY)) {
       Environment core =
           new Environment(env.loop(), env.network(), env.disk(), new Router(), env.metrics());
-      GatewayNode.start(core, genesis, topology, GatewayOptions.DEFAULT, () -> true, () -> isBusy)
+      GatewayNode.start(core, genesis, topology, GatewayOptions.DEFAULT, () -> true, new ScriptedEdge())
           .addFront(env.loop(), env.router());
     } else {
       env.network()
           .subscribe(
               GatewayTopics.REQUESTS,
               (_, requests) -> frames.add(new Frame(name, requests.items())));
+    }
+  }
+
+  private final class ScriptedEdge implements EdgeControl {
+    @Override
+    public boolean tryAdmitPage() {
+      return !isBusy;
+    }
+
+    @Override
+    public @Nullable EdgeLoad getLoad() {
+      return load;
+    }
+
+    @Override
+    public void setPeerLoad(EdgeLoad median) {
+      peerLoads.add(median);
     }
   }
 

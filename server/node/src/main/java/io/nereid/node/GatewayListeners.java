@@ -99,7 +99,7 @@ final class GatewayListeners implements HttpListeners {
                     network.topology(),
                     options,
                     () -> isWarm,
-                    edge::isBusy));
+                    edge));
     loops.forEach(it -> it.loop().runAndWait(() -> node.addFront(it.loop(), it.router())));
     coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
   }
@@ -110,7 +110,7 @@ final class GatewayListeners implements HttpListeners {
     edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
     edge.listenForVisits(
         new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
-        network.topology().listNames(NodeId.Role.GATEWAY).size() > 1);
+        findAlternative());
     if (tls == null) {
       isWarm = true;
     } else {
@@ -119,7 +119,7 @@ final class GatewayListeners implements HttpListeners {
           env,
           network,
           isLocal ? LOCAL_WARM_UP_TIMEOUT : WARM_UP_TIMEOUT,
-          edge::hasLoad,
+          edge::countAdmitted,
           () -> isWarm = true);
     }
   }
@@ -175,6 +175,15 @@ final class GatewayListeners implements HttpListeners {
             .count();
     return Math.clamp(
         Runtime.getRuntime().availableProcessors() / neighborCount / 2, 1, MAX_DEFAULT_LOOPS);
+  }
+
+  private EdgeServer.Alternative findAlternative() {
+    if (network.topology().listNames(NodeId.Role.GATEWAY).size() == 1) {
+      return EdgeServer.Alternative.NONE;
+    }
+    return network.topology().listPublicHosts().isEmpty()
+        ? EdgeServer.Alternative.OTHER_GATEWAYS
+        : EdgeServer.Alternative.LOAD_BALANCER;
   }
 
   private void registerMetrics(Metrics metrics) {

@@ -9,6 +9,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
+import io.nereid.runtime.http.EdgeControl;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.PrometheusMetrics;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,7 @@ final class GatewayWarmUp {
   /** One compilation, which counts only at its end, can take seconds. */
   private static final int MAX_IDLE_CHECKS = 10;
 
+  private static final int MIN_CLIENTS_PER_CHECK = 50;
   private static final int MAX_OPEN_VISITS = 16;
   private static final int VISITS_PER_PAGE = 3;
   private static final int VISITS_PER_STREAM = 5;
@@ -73,7 +75,7 @@ final class GatewayWarmUp {
 
   /**
    * Runs a warm-up on a thread of its own, until the compiler is idle, {@code timeout} has passed
-   * or real clients compile the same code, which {@code hasClients} tells.
+   * or real clients compile the same code, which {@code connectionCount} tells.
    *
    * @param onReady runs at the end, or after {@link #MAX_UNREADY_TIME}, and maybe again
    */
@@ -81,13 +83,13 @@ final class GatewayWarmUp {
       Environment real,
       ClientConfig network,
       Duration timeout,
-      BooleanSupplier hasClients,
+      LongSupplier connectionCount,
       Runnable onReady) {
     Runnable task =
         () -> {
           try (NettyEventLoop loop =
               NettyEventLoop.start("warm-up", 1, GatewayWarmUp::logFailure)) {
-            new GatewayWarmUp(loop, real, network).run(timeout, hasClients, onReady);
+            new GatewayWarmUp(loop, real, network).run(timeout, connectionCount, onReady);
           } catch (RuntimeException e) {
             logFailure(e);
           } finally {
@@ -121,7 +123,7 @@ final class GatewayWarmUp {
                     network.topology(),
                     GatewayOptions.DEFAULT,
                     () -> true,
-                    () -> false)
+                    EdgeControl.IDLE)
                 .addFront(loop, router));
     EdgeServer server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> false);
     url =
@@ -129,7 +131,7 @@ final class GatewayWarmUp {
             + HOST
             + ":"
             + server
-                .listenForVisits(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), false)
+                .listenForVisits(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), EdgeServer.Alternative.NONE)
                 .getPort();
     clientFactory =
         NettyHttpClient.createIsolatedFactory(
@@ -157,16 +159,19 @@ final class GatewayWarmUp {
         createRead("/credits/stream", Map.of("from", "1"), token, CreditFrames.CONTENT_TYPE);
   }
 
-  private void run(Duration timeout, BooleanSupplier hasClients, Runnable onReady) {
+  private void run(Duration timeout, LongSupplier connectionCount, Runnable onReady) {
     loop.execute(() -> loop.scheduleRepeating(VISIT_INTERVAL, this::startVisit));
     long startTime = System.nanoTime();
     Duration elapsed = Duration.ZERO;
     int idleCount = 0;
+    boolean hasClients = false;
     while (idleCount < MAX_IDLE_CHECKS
         && elapsed.compareTo(completedCount.get() == 0 ? MAX_UNREADY_TIME : timeout) < 0
-        && !hasClients.getAsBoolean()) {
+        && !hasClients) {
+      long priorCount = connectionCount.getAsLong();
       long priorMillis = readCompilerMillis();
       LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+      hasClients = connectionCount.getAsLong() - priorCount >= MIN_CLIENTS_PER_CHECK;
       idleCount =
           readCompilerMillis() - priorMillis < CHECK_INTERVAL.toMillis() / 20 ? idleCount + 1 : 0;
       elapsed = Duration.ofNanos(System.nanoTime() - startTime);

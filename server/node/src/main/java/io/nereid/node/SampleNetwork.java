@@ -96,6 +96,7 @@ final class SampleNetwork extends MultiplexedNetwork {
     for (GatewayTopics.Request request : requests.items()) {
       switch (request) {
         case GatewayTopics.Update update -> applyUpdate(update, events);
+        case GatewayTopics.LoadReport _ -> {}
         case GatewayTopics.Call call when call.operationId() == ZoneOperations.SUBMIT.id() -> {
           PaymentTrace trace = new PaymentTrace(1, 10, 100, 10, 1);
           responses.add(new GatewayTopics.Result(call.id(), List.of(), trace, outcome));

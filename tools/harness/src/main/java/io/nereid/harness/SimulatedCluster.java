@@ -22,6 +22,7 @@ import io.nereid.replication.ServerLatency;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.EdgeControl;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.http.Router;
@@ -177,6 +178,7 @@ public final class SimulatedCluster {
   private final StoreOptions storeOptions;
   private Topology topology;
   private final Map<NodeId, Topology> installedTopologies = new HashMap<>();
+  private final Map<NodeId, EdgeControl> edges = new HashMap<>();
   private SupportAgents supportAgents = SupportAgents.NONE;
   private Permissions permissions = Permissions.INITIAL;
   private final Host client;
@@ -258,7 +260,7 @@ public final class SimulatedCluster {
             switch (node.name().role()) {
               case GATEWAY ->
                   GatewayNode.start(
-                          env, genesis, installed, GatewayOptions.DEFAULT, () -> true, () -> false)
+                          env, genesis, installed, GatewayOptions.DEFAULT, () -> true, edges.getOrDefault(node.name(), EdgeControl.IDLE))
                       .addFront(env.loop(), process.router());
               case LEDGER -> startLedger(env, installed);
               case WATCHTOWER ->
@@ -375,6 +377,11 @@ public final class SimulatedCluster {
         node,
         (_, prior) ->
             prior.withSlots(genesis.computeNetworkId(), operatorKey, next.getSlots(node)));
+  }
+
+  /** Gives {@code gateway} the state of its listeners, from its next start. */
+  public void setEdge(NodeId gateway, EdgeControl edge) {
+    edges.put(gateway, edge);
   }
 
   public Simulation getSimulation() {

@@ -67,7 +67,7 @@ public record TopologyPublisher(HttpClient http) {
       Topology.Node node, HttpRequest request, Result result) {
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
     http.fetch(
-        node.url(),
+        node.streamUrl() == null ? node.url() : node.streamUrl(), // The latter sheds no connection.
         request,
         TIMEOUT,
         response -> {

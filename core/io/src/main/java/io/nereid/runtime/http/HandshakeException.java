@@ -6,7 +6,15 @@ import java.io.IOException;
 public final class HandshakeException extends IOException {
   private static final long serialVersionUID = 1;
 
-  public HandshakeException(IOException failure) {
+  private final boolean isReset;
+
+  public HandshakeException(IOException failure, boolean isReset) {
     super(failure.getMessage(), failure.getCause());
+    this.isReset = isReset;
+  }
+
+  /** A gateway resets if most are overloaded, and closes in order if another can serve. */
+  public boolean isReset() {
+    return isReset;
   }
 }

@@ -14,6 +14,16 @@ final class AcceptLimit extends DefaultMaxMessagesRecvByteBufAllocator {
   /** A few milliseconds of work, like the budget of {@link InputScheduler}. */
   static final int MAX_ACCEPTS_PER_ITERATION = 64;
 
+  private final int maxCount;
+
+  AcceptLimit(int maxCount) {
+    this.maxCount = maxCount;
+  }
+
+  AcceptLimit() {
+    this(MAX_ACCEPTS_PER_ITERATION);
+  }
+
   @Override
   public ExtendedHandle newHandle() {
     return new MaxMessageHandle() {
@@ -29,7 +39,7 @@ final class AcceptLimit extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public boolean continueReading(UncheckedBooleanSupplier maybeMoreData) {
-        return ++acceptedCount < MAX_ACCEPTS_PER_ITERATION
+        return ++acceptedCount < maxCount
             && listener != null
             && listener.isAutoRead();
       }

@@ -4,8 +4,10 @@ import io.nereid.protocol.core.Backports;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.http.HandshakeException;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
@@ -216,7 +218,8 @@ final class HttpConnectionPool {
   }
 
   private void failHandshake(HttpClientConnection connection, Throwable cause) {
-    failWaitingCalls(new HandshakeException(describeFailure(cause)));
+    boolean isReset = cause instanceof NativeIoException || cause instanceof SocketException;
+    failWaitingCalls(new HandshakeException(describeFailure(cause), isReset));
     connection.close();
   }
 

@@ -6,6 +6,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /**
  * Linux's options that save packets on a short connection, where they cost more than its bytes
@@ -25,6 +27,9 @@ final class TcpOptions {
   private static final ChannelOption<Integer> SO_KEEPALIVE =
       new IntegerUnixChannelOption("nereid.SO_KEEPALIVE", SOL_SOCKET, 9);
   private static final int STATE_TCP_CLOSE = 7;
+
+  private static final ThreadLocal<ByteBuffer> DISCARDED_INPUT =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(4 << 10));
 
   private TcpOptions() {}
 
@@ -57,6 +62,18 @@ final class TcpOptions {
    */
   static void resetOnClose(Channel channel) {
     setOption(channel, ChannelOption.SO_LINGER, 0);
+  }
+
+  /** Reads a ClientHello away, since a close with unread input sends a reset instead of a FIN. */
+  static void discardInput(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      ByteBuffer buffer = DISCARDED_INPUT.get();
+      try {
+        socket.fd().read(buffer, 0, buffer.capacity());
+      } catch (IOException reset) {
+        // The client has left already.
+      }
+    }
   }
 
   /** Holds back further writes, so that they share a packet with the FIN of a close. */

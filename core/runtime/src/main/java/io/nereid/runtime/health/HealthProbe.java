@@ -6,6 +6,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
@@ -159,9 +160,15 @@ public final class HealthProbe {
   }
 
   private <T> CompletableFuture<Answer<T>> fetchJson(NodeId node, String path, Class<T> type) {
+    return fetchJson(topology.getNode(node).url(), topology.getNode(node).streamUrl(), path, type);
+  }
+
+  /** A gateway that sheds visits still admits connections at {@code streamUrl}. */
+  private <T> CompletableFuture<Answer<T>> fetchJson(
+      String url, @Nullable String streamUrl, String path, Class<T> type) {
     CompletableFuture<Answer<T>> result = new CompletableFuture<>();
     http.fetch(
-        topology.getNode(node).url(),
+        url,
         HttpRequest.ofGet(path),
         timeout,
         response -> {
@@ -171,7 +178,13 @@ public final class HealthProbe {
             result.complete(new Answer<>(null, describeFailure(e), response.status() == 404));
           }
         },
-        failure -> result.complete(new Answer<>(null, describeFailure(failure), false)));
+        failure -> {
+          if (failure instanceof HandshakeException && streamUrl != null) {
+            var _ = fetchJson(streamUrl, null, path, type).thenAccept(result::complete);
+          } else {
+            result.complete(new Answer<>(null, describeFailure(failure), false));
+          }
+        });
     return result;
   }
 

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A listener, and its connections that wait for their handshake. It accepts connections at once,
@@ -15,13 +16,13 @@ import java.util.Deque;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class AdmissionQueue {
   /** Handshakes that run together share a worker's wake-up and its caches. */
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(4);
 
-  /**
-   * These may wait although the server is full, since it can evict idle connections for them. In a
-   * surge, a queue of this length resets a connection before its client hedges.
-   */
-  static final int MIN_WAITING_COUNT = AcceptLimit.MAX_ACCEPTS_PER_ITERATION;
+  /** How often a server that takes no connection is asked again. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+  /** These may wait although the server is full, since it can evict idle connections for them. */
+  static final int MIN_WAITING_COUNT = 64;
 
   /** The SDKs have given up by then. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(10);
@@ -34,8 +35,8 @@ final class AdmissionQueue {
 
   /** What serves the admitted connections. It is called on the listener's loop. */
   interface Server {
-    /** Returns true if the next connection should wait. */
-    boolean isBacklogged();
+    /** Returns how many connections it takes in this iteration of the loop. */
+    int countAdmissible();
 
     /** Returns how many more connections the descriptors allow. */
     int countFreeConnections();
@@ -52,12 +53,14 @@ final class AdmissionQueue {
   /** Oldest first. */
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
+  private volatile @Nullable LoadShedder shedder;
   private boolean isBatching;
-  private boolean isShedding;
-
   private boolean isRoundScheduled;
+  private boolean hasBacklog;
+  private long backlogStartTime;
   private long admissionTime;
   private long resetCount;
+  private long deflectedCount;
 
   AdmissionQueue(NettyEventLoop loop, Server server) {
     this.loop = loop;
@@ -66,20 +69,25 @@ final class AdmissionQueue {
   }
 
   /** Binds {@code address}. Must be called from outside the loop. */
-  Channel listen(InetSocketAddress address, int backlog) {
-    Channel bound = Sockets.listen(loop, address, backlog, new Acceptor(this::add));
-    bound.closeFuture().addListener(_ -> resetOldest(waiters.size()));
+  Channel listen(InetSocketAddress address, int backlog, AcceptLimit limit) {
+    Channel bound = Sockets.listen(loop, address, backlog, limit, new Acceptor(this::add));
+    bound.closeFuture().addListener(_ -> deflectAll());
     return bound;
   }
 
-  /** While {@code isBatching}, connections are admitted once every {@link #ROUND_INTERVAL}. */
+  /** Without a {@code shedder}, connections wait as long as their clients do. Thread-safe. */
+  void setShedder(LoadShedder shedder) {
+    this.shedder = shedder;
+  }
+
+  /** While {@code isBatching}, connections are admitted once every {@link #BATCH_INTERVAL}. */
   void setBatching(boolean isBatching) {
     this.isBatching = isBatching;
   }
 
-  /** While {@code isShedding}, only {@link #MIN_WAITING_COUNT} connections wait. */
-  void setShedding(boolean isShedding) {
-    this.isShedding = isShedding;
+  /** Returns true if the last round left connections waiting. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   int countWaiting() {
@@ -91,31 +99,44 @@ final class AdmissionQueue {
     return resetCount;
   }
 
+  /** Returns how many connections were closed for another gateway to serve. */
+  long countDeflected() {
+    return deflectedCount;
+  }
+
   private void add(Channel channel) {
+    LoadShedder policy = shedder;
+    if (policy != null && policy.recordArrival()) {
+      deflect(channel);
+      return;
+    }
     waiters.addLast(new Waiter(channel, loop.nanoTime()));
-    // Two at a time, so that a long queue shrinks to a new limit.
-    resetOldest(Math.min(2, countExcess(isShedding ? 0 : server.countFreeConnections())));
+    resetExcess();
     if (isBatching) {
-      scheduleRound();
+      scheduleRound(BATCH_INTERVAL);
     } else if (!isRoundScheduled) {
-      admitNewest();
+      runRound();
     }
   }
 
-  private int countExcess(int capacity) {
-    return Math.max(0, waiters.size() - Math.max(capacity, MIN_WAITING_COUNT));
-  }
-
-  private void admitNewest() {
-    // Another listener may have taken the descriptors.
-    resetOldest(countExcess(server.countFreeConnections()));
+  private void runRound() {
+    resetExcess(); // Another listener may have taken the descriptors.
     long now = loop.nanoTime();
-    while (!waiters.isEmpty() && now - waiters.getFirst().acceptTime > MAX_WAIT.toNanos()) {
-      resetOldest(1);
+    int admissibleCount = server.countAdmissible();
+    boolean isStarved = now - admissionTime >= MAX_ADMISSION_INTERVAL.toNanos();
+    admitNewest(Math.max(admissibleCount, isStarved ? 1 : 0), now);
+    backlogStartTime = hasBacklog ? backlogStartTime : now;
+    // Expiry does not end a backlog, or an overload would count as many short ones.
+    hasBacklog = !waiters.isEmpty();
+    removeExpired(now);
+    if (hasBacklog) {
+      // A timer that is due runs after the next poll, so established connections come first.
+      scheduleRound(admissibleCount > 0 ? Duration.ZERO : POLL_INTERVAL);
     }
-    for (int count = 0;
-        count < AcceptLimit.MAX_ACCEPTS_PER_ITERATION && !waiters.isEmpty() && canAdmit(now);
-        count++) {
+  }
+
+  private void admitNewest(int maxCount, long now) {
+    for (int count = 0; count < maxCount && !waiters.isEmpty(); count++) {
       Waiter newest = waiters.removeLast();
       if (now - newest.acceptTime >= MIN_ABANDON_TIME.toNanos()
           && TcpOptions.isReset(newest.channel)) {
@@ -125,27 +146,46 @@ final class AdmissionQueue {
         server.admit(newest.channel);
       }
     }
-    if (!waiters.isEmpty()) {
-      scheduleRound();
+  }
+
+  private void removeExpired(long now) {
+    LoadShedder policy = shedder;
+    while (!waiters.isEmpty()) {
+      long waitNanos = now - waiters.getFirst().acceptTime;
+      boolean isShed = policy != null && policy.tryExpire(waitNanos, now - backlogStartTime);
+      if (isShed && policy != null && policy.havePeersCapacity()) {
+        deflect(waiters.removeFirst().channel);
+      } else if (isShed || waitNanos > MAX_WAIT.toNanos()) {
+        resetOldest(1);
+      } else {
+        return;
+      }
     }
   }
 
-  private boolean canAdmit(long now) {
-    return !server.isBacklogged() || now - admissionTime >= MAX_ADMISSION_INTERVAL.toNanos();
-  }
-
-  private void scheduleRound() {
-    if (!isRoundScheduled) {
-      isRoundScheduled = true;
-      loop.schedule(
-          ROUND_INTERVAL,
-          () -> {
-            isRoundScheduled = false;
-            admitNewest();
-          });
+  private void scheduleRound(Duration delay) {
+    if (isRoundScheduled) {
+      return;
     }
+    isRoundScheduled = true;
+    long dueTime = loop.nanoTime() + delay.toNanos();
+    loop.schedule(
+        delay,
+        () -> {
+          isRoundScheduled = false;
+          LoadShedder policy = shedder;
+          if (policy != null) {
+            policy.recordRound(loop.nanoTime() - dueTime);
+          }
+          runRound();
+        });
   }
 
+  private void resetExcess() {
+    resetOldest(waiters.size() - Math.max(server.countFreeConnections(), MIN_WAITING_COUNT));
+  }
+
+  /** A reset tells the SDK to back off. */
   private void resetOldest(int count) {
     for (int index = 0; index < count; index++) {
       Channel channel = waiters.removeFirst().channel;
@@ -153,5 +193,17 @@ final class AdmissionQueue {
       channel.unsafe().closeForcibly();
       resetCount++;
     }
+  }
+
+  private void deflectAll() {
+    waiters.forEach(waiter -> deflect(waiter.channel));
+    waiters.clear();
+  }
+
+  /** An orderly close tells the SDK to try another gateway at once. */
+  private void deflect(Channel channel) {
+    TcpOptions.discardInput(channel);
+    channel.unsafe().closeForcibly();
+    deflectedCount++;
   }
 }

@@ -1,27 +1,34 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.runtime.http.EdgeControl;
+import io.nereid.runtime.http.EdgeLoad;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.Metrics;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's two listeners, on any number of loops. As the loops fill, it first paces the stream
- * listener, then reports that it is busy, and last paces new visits. Connections that are not
- * admitted wait before their handshake. The first loop accepts for all.
+ * A gateway's two listeners, on any number of loops. A loop takes a few connections in each of its
+ * iterations, after the input of the established ones. A loop with more work has longer iterations
+ * and so admits fewer, but it never refuses work while it has idle time. The others wait before
+ * their handshake. The first loop accepts for all.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-public final class EdgeServer {
+public final class EdgeServer implements EdgeControl {
   private static final int MAX_CONNECTIONS = 100_000;
 
   /** Streams cannot take the last descriptors, which payers need. */
@@ -30,17 +37,30 @@ public final class EdgeServer {
   /** Holds the connections that arrive while the first loop stalls. The kernel may allow fewer. */
   private static final int BACKLOG = 16_384;
 
-  private static final double STREAM_SATURATION = 0.75;
+  /** In a surge, a lower limit would leave the excess in the kernel, where it delays everyone. */
+  private static final int MAX_ACCEPTS_PER_ITERATION = 512;
+
+  /** A visit takes a loop 0.5 ms in all, so a full loop's iteration takes about 4 ms. */
+  private static final int ADMISSIONS_PER_ITERATION = 8;
+
+  /** For the stream listener, while visits wait. */
+  private static final int YIELDING_ADMISSIONS_PER_ITERATION = 2;
+
+  /** Above this, only as many pages are served as connections were admitted. */
   private static final double BUSY_SATURATION = 0.85;
-  private static final double API_SATURATION = 0.92;
 
-  /** Connections a second that a saturated gateway still admits. */
-  private static final int MIN_STREAM_RATE = 500;
-
-  private static final int MIN_API_RATE = 100;
+  private static final int MAX_PAGE_CREDITS = 256;
 
   /** A loop with less work would seldom find two connections in one round. */
   private static final double MIN_BATCHING_UTILIZATION = 0.15;
+
+  /** Where a client goes if this gateway refuses its connection. */
+  public enum Alternative {
+    NONE,
+    /** It retries after a wait, and may not know that another gateway would serve it. */
+    LOAD_BALANCER,
+    OTHER_GATEWAYS
+  }
 
   /** One loop, and the routes of its clients. */
   public record Loop(NettyEventLoop loop, Router router) {}
@@ -52,7 +72,9 @@ public final class EdgeServer {
   private final Listener api;
   private final Listener streams;
 
-  private volatile boolean hasAlternative;
+  private final LoadShedder shedder = new LoadShedder();
+  private final AtomicInteger pageCredits = new AtomicInteger();
+  private final LongAdder admittedCount = new LongAdder();
   private long windowStartTime;
 
   /** The peers in {@code proxySources} may start a connection with a PROXY protocol header. */
@@ -80,25 +102,20 @@ public final class EdgeServer {
                             connectionCount,
                             streamSlots))
                 .toList();
-    api =
-        new Listener(
-            createServers.apply(maxConnections), new AcceptPacer(API_SATURATION, MIN_API_RATE));
-    streams =
-        new Listener(
-            createServers.apply(maxStreams), new AcceptPacer(STREAM_SATURATION, MIN_STREAM_RATE));
+    api = new Listener(createServers.apply(maxConnections));
+    streams = new Listener(createServers.apply(maxStreams));
     NettyHttpServer.shareIdleConnections(listServers());
     listServers().forEach(server -> server.setProxySources(proxySources));
     windowStartTime = firstLoop.nanoTime();
     firstLoop.execute(() -> firstLoop.scheduleRepeating(LoopBalancer.WINDOW, this::endWindow));
   }
 
-  /**
-   * Returns the bound address. Must be called from outside the loops.
-   *
-   * @param hasAlternative whether a client that waits would also try another gateway
-   */
-  public InetSocketAddress listenForVisits(InetSocketAddress address, boolean hasAlternative) {
-    this.hasAlternative = hasAlternative;
+  /** Returns the bound address. Must be called from outside the loops. */
+  public InetSocketAddress listenForVisits(InetSocketAddress address, Alternative alternative) {
+    if (alternative != Alternative.NONE) {
+      shedder.setDeflectingWhenSlow(alternative == Alternative.OTHER_GATEWAYS);
+      api.queue.setShedder(shedder);
+    }
     return api.listen(address);
   }
 
@@ -107,15 +124,26 @@ public final class EdgeServer {
     return streams.listen(address);
   }
 
-  /** Returns true while work that can wait should be refused. Thread-safe. */
-  public boolean isBusy() {
-    return balancer.getSaturation() >= BUSY_SATURATION;
+  /** A visit's page belongs to admitted work, and its retries would cost more than serving it. */
+  @Override
+  public boolean tryAdmitPage() {
+    return balancer.getSaturation() < BUSY_SATURATION
+        || pageCredits.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
   }
 
-  /** Returns true while a listener admits many connections. Thread-safe. */
-  public boolean hasLoad() {
-    return api.pacer.getAcceptRate() >= MIN_API_RATE
-        || streams.pacer.getAcceptRate() >= MIN_API_RATE;
+  @Override
+  public @Nullable EdgeLoad getLoad() {
+    return shedder.getLoad();
+  }
+
+  @Override
+  public void setPeerLoad(EdgeLoad median) {
+    shedder.setPeerLoad(median, firstLoop.nanoTime());
+  }
+
+  /** Returns how many connections both listeners have admitted. Thread-safe. */
+  public long countAdmitted() {
+    return admittedCount.sum();
   }
 
   /** Stops listening, ends the streams, and completes once every other request is answered. */
@@ -130,6 +158,14 @@ public final class EdgeServer {
         "nereid_gateway_shed_connections_total",
         "New connections reset before their handshake, because too many waited, or too long.",
         () -> api.queue.countResets() + streams.queue.countResets());
+    metrics.registerCounter(
+        "nereid_gateway_deflected_connections_total",
+        "New connections closed before their handshake, for a faster gateway to serve.",
+        api.queue::countDeflected);
+    metrics.registerGauge(
+        "nereid_gateway_delay_microseconds",
+        "How long the first loop keeps a task waiting, or 0 while few clients connect.",
+        () -> Optional.ofNullable(getLoad()).map(EdgeLoad::delayMicros).orElse(0));
     metrics.registerGauge(
         "nereid_gateway_waiting_connections",
         "New connections that wait for their handshake.",
@@ -149,38 +185,39 @@ public final class EdgeServer {
     windowStartTime += windowNanos;
     balancer.endWindow(windowNanos);
     for (Listener listener : List.of(api, streams)) {
-      listener.pacer.endWindow(windowNanos, balancer.getSaturation());
       listener.queue.setBatching(balancer.getUtilization(0) >= MIN_BATCHING_UTILIZATION);
     }
-    api.queue.setShedding(hasAlternative && api.pacer.isLimiting());
+    shedder.endWindow(windowNanos, windowStartTime);
   }
 
   private final class Listener implements AdmissionQueue.Server {
     final List<NettyHttpServer> servers;
-    final AcceptPacer pacer;
+
+    /** For each loop, the connections that it was given and has yet to register. */
+    final AtomicIntegerArray pendingCounts = new AtomicIntegerArray(loops.size());
+
     final AdmissionQueue queue = new AdmissionQueue(firstLoop, this);
     volatile @Nullable Channel socket;
 
-    Listener(List<NettyHttpServer> servers, AcceptPacer pacer) {
+    Listener(List<NettyHttpServer> servers) {
       this.servers = servers;
-      this.pacer = pacer;
     }
 
     InetSocketAddress listen(InetSocketAddress address) {
-      Channel bound = queue.listen(servers.getFirst().checkAddress(address), BACKLOG);
+      Channel bound = queue.listen(servers.getFirst().checkAddress(address), BACKLOG, new AcceptLimit(MAX_ACCEPTS_PER_ITERATION));
       socket = bound;
       return (InetSocketAddress) bound.localAddress();
     }
 
-    /** Takes a backlogged loop only if all are. */
     @Override
     public void admit(Channel channel) {
-      pacer.recordAccept(firstLoop.nanoTime());
-      int index = balancer.selectLoop();
-      for (int count = 0; count < servers.size() && servers.get(index).isBacklogged(); count++) {
-        index = (index + 1) % servers.size();
-      }
-      Sockets.register(loops.get(index).loop, channel, servers.get(index)::acceptUnlessFull);
+      admittedCount.increment();
+      pageCredits.updateAndGet(count -> Math.min(MAX_PAGE_CREDITS, count + 1));
+      int index = balancer.selectLoop(candidate -> countAdmissible(candidate) > 0);
+      NettyEventLoop loop = loops.get(index).loop;
+      pendingCounts.incrementAndGet(index);
+      Sockets.register(loop, channel, servers.get(index)::acceptUnlessFull);
+      loop.execute(() -> pendingCounts.decrementAndGet(index));
     }
 
     @Override
@@ -190,16 +227,14 @@ public final class EdgeServer {
     }
 
     @Override
-    public boolean isBacklogged() {
-      if (pacer.isAboveRate(firstLoop.nanoTime())) {
-        return true;
-      }
-      for (NettyHttpServer server : servers) {
-        if (!server.isBacklogged()) {
-          return false;
-        }
-      }
-      return true;
+    public int countAdmissible() {
+      return IntStream.range(0, servers.size()).map(this::countAdmissible).sum();
+    }
+
+    private int countAdmissible(int index) {
+      boolean isYielding = equals(streams) && api.queue.hasBacklog();
+      int limit = isYielding ? YIELDING_ADMISSIONS_PER_ITERATION : ADMISSIONS_PER_ITERATION;
+      return servers.get(index).isBacklogged() ? 0 : Math.max(0, limit - pendingCounts.get(index));
     }
 
     CompletableFuture<Void> drain() {

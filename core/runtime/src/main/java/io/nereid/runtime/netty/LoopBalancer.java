@@ -2,6 +2,7 @@ package io.nereid.runtime.netty;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -38,8 +39,16 @@ final class LoopBalancer {
     this.loops = busyClocks.stream().map(Loop::new).toList();
   }
 
-  /** Returns the index of a loop. */
-  int selectLoop() {
+  /** Returns the index of a loop. It takes one without room only if none has any. */
+  int selectLoop(IntPredicate hasRoom) {
+    int index = selectPreferredLoop();
+    for (int count = 0; count < loops.size() && !hasRoom.test(index); count++) {
+      index = (index + 1) % loops.size();
+    }
+    return index;
+  }
+
+  private int selectPreferredLoop() {
     if (++windowConnectionCount <= MIN_CONNECTIONS_PER_WINDOW && isSpreading) {
       nextIndex = (nextIndex + 1) % loops.size();
       return nextIndex;

@@ -134,8 +134,8 @@ public final class NettyHttpServer {
     AdmissionQueue.Server server =
         new AdmissionQueue.Server() {
           @Override
-          public boolean isBacklogged() {
-            return handshakes.isBacklogged();
+          public int countAdmissible() {
+            return handshakes.isBacklogged() ? 0 : AcceptLimit.MAX_ACCEPTS_PER_ITERATION;
           }
 
           @Override
@@ -150,7 +150,7 @@ public final class NettyHttpServer {
         };
     return (InetSocketAddress)
         new AdmissionQueue(loop, server)
-            .listen(checkAddress(address), NetUtil.SOMAXCONN)
+            .listen(checkAddress(address), NetUtil.SOMAXCONN, new AcceptLimit())
             .localAddress();
   }
 
@@ -253,6 +253,7 @@ public final class NettyHttpServer {
       if (channel instanceof Http2StreamChannel) {
         Http2Streams.refuse(channel);
       } else {
+        TcpOptions.discardInput(channel); // Another server may have descriptors.
         channel.close();
       }
       return;

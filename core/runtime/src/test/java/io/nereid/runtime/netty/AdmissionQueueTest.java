@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.nereid.runtime.http.EdgeLoad;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -16,6 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -26,7 +31,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
   @AutoClose private final NettyFixture fixture = new NettyFixture();
   private final NettyEventLoop loop = fixture.startLoop();
   private final AdmissionQueue queue = new AdmissionQueue(loop, this);
-  private final Channel listener = queue.listen(NettyFixture.ANY_PORT, 1_024);
+  private final Channel listener = queue.listen(NettyFixture.ANY_PORT, 1_024, new AcceptLimit());
   private final BlockingQueue<Integer> admittedPorts = new LinkedBlockingQueue<>();
   private final List<Socket> clients = new ArrayList<>();
 
@@ -71,18 +76,41 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
     waitUntil(() -> admittedPorts.size() + loop.call(queue::countResets) == clients.size());
   }
 
-  @Test
-  void whileSheddingKeepsAShortQueue() throws Exception {
-    loop.runAndWait(() -> queue.setShedding(true));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closesTheExcessOfALastingLoadInOrderUnlessThePeersAreFull(boolean arePeersFull)
+      throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    LoadShedder shedder = new LoadShedder();
+    for (int window = 0; window < 20; window++) {
+      IntStream.range(0, 100).forEach(_ -> shedder.recordArrival());
+      shedder.endWindow(LoopBalancer.WINDOW.toNanos(), 0);
+    }
+    shedder.setPeerLoad(new EdgeLoad(1_000, arePeersFull), 0);
+    queue.setShedder(shedder);
+
     connectTogether(800);
 
-    waitUntil(
-        () ->
-            loop.call(() -> queue.countResets() + queue.countWaiting() + admittedPorts.size())
-                == 800);
+    waitUntil(() -> loop.call(() -> countRefusals() + admittedPorts.size()) == 800);
+    assertThat(admittedPorts).hasSizeLessThan(64);
+    assertThat(loop.call(arePeersFull ? queue::countDeflected : queue::countResets)).isZero();
+    InputStream refused = clients.get(1).getInputStream();
+    if (arePeersFull) {
+      assertThatThrownBy(refused::read).isInstanceOf(SocketException.class);
+    } else {
+      assertThat(refused.read()).isEqualTo(-1);
+    }
+  }
 
-    assertThat(loop.call(queue::countWaiting))
-        .isLessThanOrEqualTo(AdmissionQueue.MIN_WAITING_COUNT);
+  @Test
+  void keepsABurstWaiting() throws Exception {
+    queue.setShedder(new LoadShedder());
+    connectTogether(200);
+
+    waitUntil(() -> admittedPorts.size() >= 20);
+    isBacklogged = false;
+
+    waitUntil(() -> admittedPorts.size() == 200);
   }
 
   @Test
@@ -104,18 +132,18 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
   }
 
   @Test
-  void resetsTheWaitingConnectionsWhenTheListenerCloses() throws Exception {
+  void closesTheWaitingConnectionsWhenTheListenerCloses() throws Exception {
     connectTogether(200);
     waitUntil(() -> admittedPorts.size() >= 5);
 
     listener.close().sync();
 
-    assertThatThrownBy(clients.get(1).getInputStream()::read).isInstanceOf(SocketException.class);
+    assertThat(clients.get(1).getInputStream().read()).isEqualTo(-1);
   }
 
   @Override
-  public boolean isBacklogged() {
-    return isBacklogged;
+  public int countAdmissible() {
+    return isBacklogged ? 0 : AcceptLimit.MAX_ACCEPTS_PER_ITERATION;
   }
 
   @Override
@@ -137,12 +165,17 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
             while (clients.size() < count) {
               clients.add(new Socket());
               clients.getLast().connect(listener.localAddress());
+              clients.getLast().getOutputStream().write(new byte[300]); // Like a ClientHello.
             }
 
           } catch (IOException e) {
             throw new AssertionError(e);
           }
         });
+  }
+
+  private long countRefusals() {
+    return queue.countResets() + queue.countDeflected();
   }
 
   private int findClientIndex(int port) {

@@ -44,6 +44,7 @@ class EdgeServerTest {
   private final BlockingQueue<HttpExchange> heldExchanges = new LinkedBlockingQueue<>();
   private final ServerTls tls =
       ServerTls.ofGateway(NettyFixture.issue(AUTHORITY, NodeId.ofGateway(0), "127.0.0.1"));
+  private final BlockingQueue<Long> admittedCounts = new LinkedBlockingQueue<>();
   private volatile boolean isProxyTrusted;
   private EdgeServer server;
   private int port;
@@ -66,8 +67,15 @@ class EdgeServerTest {
           heldExchanges.add(exchange);
         });
 
+    router.addRoute(
+        "GET",
+        "/count",
+        (exchange, _) -> {
+          admittedCounts.add(server.countAdmitted());
+          Responses.sendJson(exchange, "counted");
+        });
     server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> isProxyTrusted);
-    port = server.listenForVisits(ANY_PORT, false).getPort();
+    port = server.listenForVisits(ANY_PORT, EdgeServer.Alternative.NONE).getPort();
   }
 
   @Test
@@ -173,15 +181,39 @@ class EdgeServerTest {
   }
 
   @Test
-  void isBusyOnlyWhileItsLoopIsSaturated() throws Exception {
-    assertThat(server.isBusy()).isFalse();
+  void servesOnePageForEachConnectionWhileItsLoopIsSaturated() throws Exception {
+    assertThat(server.tryAdmitPage()).isTrue();
     AtomicBoolean isLoaded = new AtomicBoolean(true);
-
     loop.execute(() -> occupyLoop(isLoaded));
-    waitUntil(server::isBusy);
+    waitUntil(() -> !server.tryAdmitPage());
+
+    assertThat(fetch(connect(new byte[0]), "/client")).startsWith("HTTP/1.1 200");
+    assertThat(server.tryAdmitPage()).isTrue();
+    assertThat(server.tryAdmitPage()).isFalse();
 
     isLoaded.set(false);
-    waitUntil(() -> !server.isBusy());
+    waitUntil(server::tryAdmitPage);
+  }
+
+  @Test
+  void servesEstablishedConnectionsBetweenTheAdmissionsOfABurst() throws Exception {
+    SSLSocket established = sendRequest("GET /count HTTP/1.1");
+    assertThat(takeNext(admittedCounts)).isEqualTo(1);
+    List<Socket> burst = new ArrayList<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    loop.execute(release::join);
+    while (burst.size() < 200) {
+      burst.add(new Socket("127.0.0.1", port));
+    }
+    established.getOutputStream().write("GET /count HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+    release.complete(true);
+
+    assertThat(takeNext(admittedCounts)).isLessThanOrEqualTo(1 + 2 * 8);
+    waitUntil(() -> server.countAdmitted() == 201);
+    established.close();
+    for (Socket socket : burst) {
+      socket.close();
+    }
   }
 
   @Test
@@ -205,7 +237,7 @@ class EdgeServerTest {
                 List.of(new EdgeServer.Loop(loop, router), new EdgeServer.Loop(secondLoop, router)),
                 tls,
                 _ -> false)
-            .listenForVisits(ANY_PORT, false)
+            .listenForVisits(ANY_PORT, EdgeServer.Alternative.NONE)
             .getPort();
     List<SSLSocket> slowClients = new ArrayList<>();
     while (slowClients.size() < 4) {

@@ -4,6 +4,7 @@ import static io.nereid.runtime.netty.NettyFixture.AUTHORITY;
 import static io.nereid.runtime.netty.NettyFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpProxies;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.HttpResponse;
@@ -56,6 +57,26 @@ class ForeignServerTest {
             .isInstanceOfSatisfying(
                 HttpResponse.class, response -> assertThat(response.status()).isEqualTo(204));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void tellsAResetHandshakeFromAClosedOne(boolean isReset) throws Exception {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NettyHttpClient client = new NettyHttpClient(loop, Pem.encode(AUTHORITY.getCertificate()));
+      BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+      String url = "https://127.0.0.1:" + server.getLocalPort();
+      loop.execute(
+          () -> client.fetch(url, HttpRequest.ofGet("/"), TIMEOUT, results::add, results::add));
+      try (Socket connection = server.accept()) {
+        assertThat(connection.getInputStream().read(new byte[4_096])).isPositive();
+        connection.setSoLinger(isReset, 0);
+      }
+
+      assertThat(NettyFixture.takeNext(results))
+          .isInstanceOfSatisfying(
+              HandshakeException.class, it -> assertThat(it.isReset()).isEqualTo(isReset));
     }
   }
 

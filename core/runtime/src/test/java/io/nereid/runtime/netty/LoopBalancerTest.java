@@ -37,6 +37,15 @@ class LoopBalancerTest {
   }
 
   @Test
+  void selectsBackloggedLoopOnlyIfAllAre() {
+    offerLoad(1_000, 0.3, 0);
+
+    assertThat(IntStream.range(0, 100).map(_ -> balancer.selectLoop(index -> index >= 2)))
+        .containsOnly(2);
+    assertThat(IntStream.range(0, 100).map(_ -> balancer.selectLoop(_ -> false))).containsOnly(0);
+  }
+
+  @Test
   void isSaturatedOnceTheFirstLoopIsFullOfItsOwnWork() {
     offerLoad(1_000, 0.5, 0.6);
     assertThat(balancer.getSaturation()).isLessThan(0.5);
@@ -58,7 +67,7 @@ class LoopBalancerTest {
       Arrays.fill(counts, 0);
       busyNanos[0] += (long) (firstLoad * windowNanos);
       for (int count = 0; count < connectionCount; count++) {
-        int index = balancer.selectLoop();
+        int index = balancer.selectLoop(_ -> true);
         counts[index]++;
         busyNanos[index] += (long) (load * windowNanos / connectionCount);
       }

@@ -45,7 +45,7 @@ final class RetryingCall<T> {
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
   /**
-   * For pages and new connections, which are shed first and for longest. Their retries would
+   * For pages, which are shed first and for longest. Their retries would
    * otherwise fill a gateway's network link (journal/gateway-overload.md).
    */
   private static final int MAX_SHED_DELAY_MILLIS = 8_000;
@@ -65,8 +65,14 @@ final class RetryingCall<T> {
    */
   private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(800);
 
-  /** A gateway refuses a new connection by a reset, which cannot ask for a wait. */
-  private static final int RESET_DELAY_MILLIS = 500;
+  /** A slow gateway closes a new connection, and the call tries so many others at once. */
+  private static final int MAX_DEFLECTIONS = 4;
+
+  /**
+   * A gateway resets a new connection while most are overloaded. Each attempt then takes from their
+   * goodput (journal/gateway-overload.md).
+   */
+  private static final List<Integer> REFUSAL_DELAYS_MILLIS = List.of(500, 2_000, 4_000);
 
   private final EventLoop loop;
   private final HttpClient http;
@@ -91,6 +97,8 @@ final class RetryingCall<T> {
 
   private int failureCount;
   private int overloadCount;
+  private int deflectionCount;
+  private int refusalCount;
 
   private String lastFailure = "no response";
   private @Nullable String lastServerError;
@@ -231,7 +239,9 @@ final class RetryingCall<T> {
   private void scheduleRetry(String url, String failure, int retryAfterMillis) {
     lastFailure = url + ": " + failure;
     failureCount++;
-    boolean hasOtherServer = !url.equals(servers.getUrl());
+    // After a reset, the next gateway would refuse too.
+    boolean hasOtherServer =
+        !url.equals(servers.getUrl()) && (refusalCount == 0 || !servers.allowsHedging());
     int excessFailures =
         failureCount - Math.min(servers.getUrls().size() - 1, MAX_IMMEDIATE_RETRIES);
     setTimer(
@@ -246,6 +256,12 @@ final class RetryingCall<T> {
     long doubled = (long) requestedMillis << Math.min(overloadCount++, Short.SIZE);
     int maxMillis = isShed ? MAX_SHED_DELAY_MILLIS : MAX_OVERLOAD_DELAY_MILLIS;
     return Math.max(requestedMillis, (int) Math.min(doubled, maxMillis));
+  }
+
+  /** Returns the least wait. */
+  private int recordRefusedConnection() {
+    overloadCount++;
+    return REFUSAL_DELAYS_MILLIS.get(Math.min(refusalCount++, REFUSAL_DELAYS_MILLIS.size() - 1));
   }
 
   private void setTimer(Duration delay, Runnable task) {
@@ -265,6 +281,7 @@ final class RetryingCall<T> {
     private long lastProgressTime = startTime;
     private int status;
     private int retryAfterMillis;
+    private boolean isDeflected;
 
     Attempt(String url) {
       this.url = url;
@@ -317,10 +334,12 @@ final class RetryingCall<T> {
 
     @Override
     public void onFailure(IOException cause) {
-      if (cause instanceof HandshakeException) {
+      if (cause instanceof HandshakeException refusal) {
         // Not an outage, or each client that a gateway sheds would also read the ledger's head.
         servers.setRefused(false);
-        retryAfterMillis = recordOverload(RESET_DELAY_MILLIS, true);
+        isDeflected =
+            !refusal.isReset() && servers.allowsHedging() && ++deflectionCount <= MAX_DEFLECTIONS;
+        retryAfterMillis = isDeflected ? 0 : recordRefusedConnection();
       } else if (!isSilentFor(MIN_REPORTED_SILENCE)) {
         servers.setRefused(true);
       }
@@ -373,7 +392,12 @@ final class RetryingCall<T> {
       exchange.cancel();
       if (!result.isDone()) {
         servers.reportFailure(url);
-        scheduleRetry(url, failure, retryAfterMillis);
+        if (isDeflected) {
+          lastFailure = url + ": " + failure;
+          setTimer(Duration.ZERO, RetryingCall.this::sendAttempt);
+        } else {
+          scheduleRetry(url, failure, retryAfterMillis);
+        }
       }
     }
   }

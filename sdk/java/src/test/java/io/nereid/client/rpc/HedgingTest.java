@@ -10,6 +10,9 @@ import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
+import io.nereid.runtime.http.HandshakeException;
+import java.io.IOException;
+import java.util.Collections;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,12 +27,15 @@ import org.junit.jupiter.api.Test;
 
 class HedgingTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final IOException CLOSED = new HandshakeException(new IOException(), false);
+  private static final IOException RESET = new HandshakeException(new IOException(), true);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, SimulatedCluster.Options.ofZones(1));
   private final EventLoop loop = cluster.getClientHost().getLoop();
   private final Deque<Duration> responseTimes = new ArrayDeque<>();
+  private final Deque<IOException> refusals = new ArrayDeque<>();
   private final List<String> requestedUrls = new ArrayList<>();
   private final Set<String> connectedUrls = new HashSet<>();
   private final List<String> abortedUrls = new ArrayList<>();
@@ -137,6 +143,23 @@ class HedgingTest {
     assertThat(requestedUrls).hasSize(1);
   }
 
+  @Test
+  void leavesGatewaysThatCloseItsConnectionWithoutAWait() {
+    refusals.addAll(Collections.nCopies(4, CLOSED));
+
+    assertThat(fetch(5, 5, 5, 5, 20)).isLessThan(Duration.ofMillis(50));
+    assertThat(requestedUrls).hasSize(5).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void backsOffAfterAResetOrFiveClosedConnections() {
+    refusals.add(RESET);
+    assertThat(fetch(5, 20)).isBetween(Duration.ofMillis(500), Duration.ofMillis(1_050));
+
+    refusals.addAll(Collections.nCopies(5, CLOSED));
+    assertThat(fetch(5, 5, 5, 5, 5, 20)).isBetween(Duration.ofMillis(500), Duration.ofMillis(1_100));
+  }
+
   /** Makes one call, whose requests take {@code responseMillis}, and returns its duration. */
   private Duration fetch(long... responseMillis) {
     LongStream.of(responseMillis).mapToObj(Duration::ofMillis).forEach(responseTimes::add);
@@ -167,6 +190,10 @@ class HedgingTest {
                     responseTimes.remove(),
                     () -> {
                       reports.cancel();
+                      if (!refusals.isEmpty()) {
+                        listener.onFailure(refusals.remove());
+                        return;
+                      }
                       connectedUrls.add(url);
                       listener.onHeaders(200, Map.of());
                       listener.onEnd();

@@ -82,9 +82,11 @@ class RetryingCallTest {
 
   @Test
   void treatsAResetHandshakeAsAnOverload() {
-    IOException reset = new HandshakeException(new IOException("reset"));
+    IOException reset = new HandshakeException(new IOException("reset"), true);
 
-    assertThat(measureWaitMillis(listener -> listener.onFailure(reset))).hasSizeBetween(4, 6);
+    assertThat(measureWaitMillis(listener -> listener.onFailure(reset)))
+        .hasSizeBetween(4, 8)
+        .allMatch(wait -> wait >= 500 && wait <= 8_000);
   }
 
   private List<Long> measureWaitMillis(int status, String retryAfter, byte[] body) {

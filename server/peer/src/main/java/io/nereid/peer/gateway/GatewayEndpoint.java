@@ -10,6 +10,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.http.EdgeLoad;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.net.Network;
@@ -51,6 +52,7 @@ public final class GatewayEndpoint {
   private final Network network;
   private final Outbox<GatewayTopics.Response> outbox;
   private final ReadQueue reads;
+  private final GatewayLoads loads = new GatewayLoads();
   private final Map<Integer, Service> services = new HashMap<>();
   private final Map<NodeId, Long> requestTimes = new ConcurrentHashMap<>();
 
@@ -119,6 +121,9 @@ public final class GatewayEndpoint {
       switch (request) {
         case GatewayTopics.Call call -> serve(gateway, call, now);
         case GatewayTopics.Update update -> updateListener.accept(gateway, update);
+        case GatewayTopics.LoadReport(EdgeLoad load) ->
+            outbox.add(
+                gateway, new GatewayTopics.PeerLoad(loads.exchangeLoad(gateway, load, now)), 0, false);
       }
     }
   }

@@ -8,6 +8,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
+import io.nereid.runtime.http.EdgeLoad;
 import io.nereid.runtime.net.Topic;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,10 @@ public final class GatewayTopics {
     public static final Update GREETING = new Update(0, 0, List.of(), List.of());
   }
 
+  /** Asks for a {@link PeerLoad}. */
+  @Variant(3)
+  public record LoadReport(EdgeLoad load) implements Request {}
+
   /** The encoded result of the call {@code id}. */
   @Variant(1)
   public record Result(long id, List<Reply.Label> labels, @Nullable PaymentTrace trace, Bytes value)
@@ -86,6 +91,10 @@ public final class GatewayTopics {
       List<ZoneStatus> zones,
       List<Event> events)
       implements Response {}
+
+  /** The load of the other gateways that have lately reported to the sender. */
+  @Variant(5)
+  public record PeerLoad(EdgeLoad median) implements Response {}
 
   /** {@code isConfirmed} if a linearizable read of {@code zone} has lately succeeded. */
   public record ZoneStatus(int zone, boolean isConfirmed) {}
