@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nereid.cluster.operator.RollingRestart;
 import io.nereid.harness.SimulatedCluster;
 import io.nereid.peer.watchtower.ReleaseTopics;
+import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.HealthProbe;
 import io.nereid.runtime.health.NetworkHealth;
@@ -113,6 +115,21 @@ class ConnectivityHealthTest {
 
     simulation.getNetwork().heal();
     assertThat(listChecks()).isEmpty();
+  }
+
+  @Test
+  void thirdWatchtowerMayStopOnlyBecauseItsSeparatedPeersFormAQuorum() {
+    simulation.getNetwork().partition(watchtowers.subList(0, 1), watchtowers.subList(1, 2));
+    watchtowers.getFirst().restart();
+    assertThat(listUnstoppableProcesses()).doesNotContain("watchtower-2");
+
+    watchtowers.getLast().crash();
+
+    Host leader = simulation.getHost(cluster.waitForLeader(0));
+    long priorHeight = cluster.getMachine(leader, 0).getReleasedHeight();
+    cluster.deposit(new Address(0, SigningKey.generate(simulation.getRandom()).getPublicKey()), 1);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.getMachine(leader, 0).getReleasedHeight()).isGreaterThan(priorHeight + 1);
   }
 
   @Test

@@ -62,9 +62,7 @@ public final class GatewayNode {
     this.isWarm = isWarm;
   }
 
-  /**
-   * Starts the core on the event loop's thread. It is ready once {@code isWarm} is true.
-   */
+  /** Starts the core on the event loop's thread. It is ready once {@code isWarm} is true. */
   public static GatewayNode start(
       Environment env,
       Genesis genesis,

@@ -180,7 +180,8 @@ abstract class ScriptedNetwork {
     if (name.equals(GATEWAY)) {
       Environment core =
           new Environment(env.loop(), env.network(), env.disk(), new Router(), env.metrics());
-      GatewayNode.start(core, genesis, topology, GatewayOptions.DEFAULT, () -> true, new ScriptedEdge())
+      GatewayNode.start(
+              core, genesis, topology, GatewayOptions.DEFAULT, () -> true, new ScriptedEdge())
           .addFront(env.loop(), env.router());
     } else {
       env.network()

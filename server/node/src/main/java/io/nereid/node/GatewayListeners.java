@@ -94,12 +94,7 @@ final class GatewayListeners implements HttpListeners {
         coreLoop.call(
             () ->
                 GatewayNode.start(
-                    env,
-                    network.genesis(),
-                    network.topology(),
-                    options,
-                    () -> isWarm,
-                    edge));
+                    env, network.genesis(), network.topology(), options, () -> isWarm, edge));
     loops.forEach(it -> it.loop().runAndWait(() -> node.addFront(it.loop(), it.router())));
     coreLoop.runAndWait(() -> registerMetrics(env.metrics()));
   }
@@ -109,8 +104,7 @@ final class GatewayListeners implements HttpListeners {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
     edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
     edge.listenForVisits(
-        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()),
-        findAlternative());
+        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()), findAlternative());
     if (tls == null) {
       isWarm = true;
     } else {

@@ -131,7 +131,9 @@ final class GatewayWarmUp {
             + HOST
             + ":"
             + server
-                .listenForVisits(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), EdgeServer.Alternative.NONE)
+                .listenForVisits(
+                    new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
+                    EdgeServer.Alternative.NONE)
                 .getPort();
     clientFactory =
         NettyHttpClient.createIsolatedFactory(

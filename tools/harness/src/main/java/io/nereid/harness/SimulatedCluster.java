@@ -260,7 +260,12 @@ public final class SimulatedCluster {
             switch (node.name().role()) {
               case GATEWAY ->
                   GatewayNode.start(
-                          env, genesis, installed, GatewayOptions.DEFAULT, () -> true, edges.getOrDefault(node.name(), EdgeControl.IDLE))
+                          env,
+                          genesis,
+                          installed,
+                          GatewayOptions.DEFAULT,
+                          () -> true,
+                          edges.getOrDefault(node.name(), EdgeControl.IDLE))
                       .addFront(env.loop(), process.router());
               case LEDGER -> startLedger(env, installed);
               case WATCHTOWER ->

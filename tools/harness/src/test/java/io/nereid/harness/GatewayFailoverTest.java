@@ -12,6 +12,7 @@ import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -106,9 +107,18 @@ class GatewayFailoverTest extends GatewayFixture {
     simulation.runFor(Duration.ofMillis(200));
     assertThat(response).isNotDone();
 
+    List<NodeId> destinations = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addMessageObserver(
+            message -> listCalls(message).forEach(_ -> destinations.add(message.destination())));
     leader.crash();
-    // An election, and the 2 s after which a leader reports a transfer as pending.
-    simulation.runFor(Duration.ofMillis(2_500));
+    simulation.runFor(Duration.ofMillis(1_500));
+    // Only the unanswered transfer is repeated, and the client need not do that.
+    assertThat(destinations).containsExactly(cluster.waitForLeader(0));
+
+    // A leader reports a transfer as pending after 2 s.
+    simulation.runFor(Duration.ofMillis(1_000));
 
     assertThat(response).isDone();
     assertThat(response.join())

@@ -196,10 +196,10 @@ class GatewayPagesTest extends GatewayFixture {
     assertThat(readStates().states()).hasSize(STATE_COUNT);
   }
 
-  @Test
-  void overloadIsRefusedWithRetryAfterAndFewRetries() {
-    // The shopper's own payment would send the pages that overlap it to the leader.
-    Account neighbor = new Account(cluster, 0, 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overloadIsRefusedWithRetryAfterAndFewRetries(boolean isPayerTheReader) {
+    Account payer = isPayerTheReader ? shopper : new Account(cluster, 0, 1);
     watchtowers.forEach(host -> host.getDrive().setReadLatency(Duration.ofMillis(10)));
     List<CompletableFuture<HttpResponse>> responses = new ArrayList<>();
     HttpRequest read = shopper.createRead("/states", Map.of(), shopper.key, null);
@@ -207,7 +207,7 @@ class GatewayPagesTest extends GatewayFixture {
       responses.add(cluster.send(GATEWAY, read, TIMEOUT));
       simulation.runFor(Duration.ofMillis(1));
     }
-    assertThat(neighbor.submit(neighbor.sign(merchant, 1))).isInstanceOf(Outcome.Final.class);
+    assertThat(payer.submit(payer.sign(merchant, 1))).isInstanceOf(Outcome.Final.class);
     simulation.runUntil(() -> responses.stream().allMatch(CompletableFuture::isDone), TIMEOUT);
 
     assertThat(responses.stream().map(CompletableFuture::join).filter(it -> it.status() != 200))
@@ -216,7 +216,11 @@ class GatewayPagesTest extends GatewayFixture {
         .allMatch(it -> it.headers().containsKey("retry-after"));
     assertThat(countPages("overloaded")).isGreaterThan(1_000);
     // A tenth of the reads, the burst of 256, and 20 a second.
-    assertThat(pageReaders).containsOnly(GATEWAY).hasSizeLessThan(5_000 + 500 + 256 + 140);
+    assertThat(pageReaders).hasSizeLessThan(5_000 + 500 + 256 + 140);
+    // The leader reads only the pages that show the reader's own debit in flight, and each once.
+    assertThat(pageReaders)
+        .filteredOn(reader -> !reader.equals(GATEWAY))
+        .hasSizeLessThanOrEqualTo(isPayerTheReader ? (int) countPages("pending") : 0);
   }
 
   @Test

@@ -39,9 +39,7 @@ final class AcceptLimit extends DefaultMaxMessagesRecvByteBufAllocator {
 
       @Override
       public boolean continueReading(UncheckedBooleanSupplier maybeMoreData) {
-        return ++acceptedCount < maxCount
-            && listener != null
-            && listener.isAutoRead();
+        return ++acceptedCount < maxCount && listener != null && listener.isAutoRead();
       }
 
       @Override

@@ -34,7 +34,11 @@ final class Sockets {
   static Channel listen(
       NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> onAccept) {
     return listen(
-        loop, address, NetUtil.SOMAXCONN, new AcceptLimit(), new Acceptor(it -> register(loop, it, onAccept)));
+        loop,
+        address,
+        NetUtil.SOMAXCONN,
+        new AcceptLimit(),
+        new Acceptor(it -> register(loop, it, onAccept)));
   }
 
   /** Gives an accepted connection to {@code loop}, where {@code onAccept} runs before any read. */
@@ -53,7 +57,11 @@ final class Sockets {
 
   /** Accepts on {@code loop}, and passes each connection to {@code acceptor}. */
   static Channel listen(
-      NettyEventLoop loop, InetSocketAddress address, int backlog, AcceptLimit limit, Acceptor acceptor) {
+      NettyEventLoop loop,
+      InetSocketAddress address,
+      int backlog,
+      AcceptLimit limit,
+      Acceptor acceptor) {
     ChannelFuture binding =
         new Bootstrap()
             .group(loop.getExecutor())

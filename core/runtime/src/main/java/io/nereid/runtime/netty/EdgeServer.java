@@ -204,7 +204,11 @@ public final class EdgeServer implements EdgeControl {
     }
 
     InetSocketAddress listen(InetSocketAddress address) {
-      Channel bound = queue.listen(servers.getFirst().checkAddress(address), BACKLOG, new AcceptLimit(MAX_ACCEPTS_PER_ITERATION));
+      Channel bound =
+          queue.listen(
+              servers.getFirst().checkAddress(address),
+              BACKLOG,
+              new AcceptLimit(MAX_ACCEPTS_PER_ITERATION));
       socket = bound;
       return (InetSocketAddress) bound.localAddress();
     }

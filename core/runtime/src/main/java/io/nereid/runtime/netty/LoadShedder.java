@@ -126,7 +126,8 @@ final class LoadShedder {
       return 0;
     }
     double maxDelayNanos =
-        Math.max((double) MIN_SLOW_DELAY.toNanos(), MAX_DELAY_RATIO * 1_000 * peerLoad.delayMicros());
+        Math.max(
+            (double) MIN_SLOW_DELAY.toNanos(), MAX_DELAY_RATIO * 1_000 * peerLoad.delayMicros());
     double excess = delayNanos / maxDelayNanos - 1;
     double step = Math.min(1, excess) * (excess > 0 ? MAX_SHARE_INCREASE : MAX_SHARE_DECREASE);
     return Math.clamp(deflectedShare + step, 0, MAX_DEFLECTED_SHARE);

@@ -45,8 +45,8 @@ final class RetryingCall<T> {
   private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
   /**
-   * For pages, which are shed first and for longest. Their retries would
-   * otherwise fill a gateway's network link (journal/gateway-overload.md).
+   * For pages, which are shed first and for longest. Their retries would otherwise fill a gateway's
+   * network link (journal/gateway-overload.md).
    */
   private static final int MAX_SHED_DELAY_MILLIS = 8_000;
 

@@ -6,16 +6,16 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
-import io.nereid.runtime.http.HandshakeException;
 import java.io.IOException;
-import java.util.Collections;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -157,7 +157,8 @@ class HedgingTest {
     assertThat(fetch(5, 20)).isBetween(Duration.ofMillis(500), Duration.ofMillis(1_050));
 
     refusals.addAll(Collections.nCopies(5, CLOSED));
-    assertThat(fetch(5, 5, 5, 5, 5, 20)).isBetween(Duration.ofMillis(500), Duration.ofMillis(1_100));
+    assertThat(fetch(5, 5, 5, 5, 5, 20))
+        .isBetween(Duration.ofMillis(500), Duration.ofMillis(1_100));
   }
 
   /** Makes one call, whose requests take {@code responseMillis}, and returns its duration. */

@@ -123,7 +123,10 @@ public final class GatewayEndpoint {
         case GatewayTopics.Update update -> updateListener.accept(gateway, update);
         case GatewayTopics.LoadReport(EdgeLoad load) ->
             outbox.add(
-                gateway, new GatewayTopics.PeerLoad(loads.exchangeLoad(gateway, load, now)), 0, false);
+                gateway,
+                new GatewayTopics.PeerLoad(loads.exchangeLoad(gateway, load, now)),
+                0,
+                false);
       }
     }
   }
