@@ -30,6 +30,7 @@ public record OutputFile(Path path) {
     CHAOS_REPORT("\\{.*\"scenario\".*"),
     DELEGATION("\\{\\s*\"terms\".*\"delegate\".*"),
     DEVICE_AUTHORIZATION("\\{\\s*\"version\"[^,]*,\\s*\"grant\".*"),
+    MANDATE_OR_HOLD("\\{\\s*\"grants\".*"),
     PAYOUT_RECORD("line,recipient,amount,reference,status,.*"),
     PROOF("\\{\\s*\"version\"[^,]*,\\s*\"epoch\".*"),
     QR_CODE("\\x89PNG.*"),

@@ -221,6 +221,72 @@ class GrantCommandsIT {
    * Splits {@code commandLine} at spaces. An argument {@code @NAME} is a path in the test's
    * directory.
    */
+  @Test
+  void payeeChargesAMandateUntilThePayerEndsIt() {
+    createWallet("alice", 0);
+    String shop = createWallet("shop", 1);
+    runCommand(0, "wallet deposit -w @alice 100");
+    String create =
+        "wallet mandate create -w @alice " + shop + " --label music -o @m.json --period-limit ";
+    JsonNode mandate = runCommand(0, create + "10").get("grants");
+    assertThat(runCommand(0, create + "10").get("grants")).isEqualTo(mandate);
+    assertThat(readError(runCommand(1, create + "11"))).contains("other terms");
+
+    String charge = "wallet mandate charge -w @shop @m.json ";
+    assertThat(runCommand(0, charge + "9.99 -r 2027-01").get("duplicate").asBoolean()).isFalse();
+    assertThat(runCommand(0, charge + "9.99 -r 2027-01").get("duplicate").asBoolean()).isTrue();
+    assertThat(readError(runCommand(6, charge + "9 -r 2027-01"))).contains("already used");
+    assertThat(runCommand(1, charge + "9.99 -r 2027-02").get("reason").asString())
+        .isEqualTo("grant_limit");
+    assertThat(readError(runCommand(6, "wallet hold capture -w @shop @m.json 1")))
+        .contains("holds a mandate");
+    assertThat(readError(runCommand(6, "wallet mandate charge -w @alice @m.json 1 -r a")))
+        .contains("the grant is for key");
+    assertThat(
+            runCommand(0, "wallet mandate status -w @shop @m.json")
+                .at("/status/remainder")
+                .asString())
+        .isEqualTo("1");
+
+    String id = runCommand(0, "wallet mandate list -w @alice").at("/grants/0/id").asString();
+    runCommand(0, "wallet mandate end -w @alice " + id);
+    assertThat(readError(runCommand(1, "wallet mandate end -w @alice " + id)))
+        .contains("lists no mandate");
+    assertThat(runCommand(1, charge + "0.01 -r rest").get("reason").asString())
+        .isEqualTo("grant_ended");
+    runCommand(0, "wallet mandate status -w @shop @m.json -r 2027-01");
+    assertThat(
+            runCommand(1, "wallet mandate status -w @shop @m.json -r 2027-02")
+                .get("status")
+                .asString())
+        .isEqualTo("not_found");
+  }
+
+  @Test
+  void payeeCapturesAHoldInTwoPartsAndVoidsTheRest() {
+    createWallet("alice", 0);
+    String taxi = createWallet("taxi", 1);
+    runCommand(0, "wallet deposit -w @alice 110");
+    String place = "wallet hold place -w @alice " + taxi + " --label ride -o @h.json ";
+    assertThat(readError(runCommand(1, place + "111"))).contains("insufficient_funds");
+    assertThat(readError(runCommand(1, place + "100 --expires-in 31d"))).contains("30 days");
+    runCommand(0, place + "100");
+    String spend = "wallet pay -w @alice " + taxi + " 47.50 -r other";
+    assertThat(runCommand(1, spend).get("reason").asString()).isEqualTo("insufficient_funds");
+    assertThat(readError(runCommand(1, "wallet hold void -w @alice @h.json")))
+        .contains("cannot end");
+
+    runCommand(0, "wallet hold capture -w @taxi @h.json 50");
+    runCommand(0, "wallet hold capture -w @taxi @h.json 12.50");
+    assertThat(runCommand(0, "wallet hold list -w @alice").at("/grants/0/usage/spent").asString())
+        .isEqualTo("6250");
+    runCommand(0, "wallet hold void -w @taxi @h.json");
+
+    assertThat(runCommand(1, "wallet hold status -w @taxi @h.json").at("/status/state").asString())
+        .isEqualTo("ended");
+    runCommand(0, spend);
+  }
+
   private JsonNode runCommand(int expectedExitCode, String commandLine) {
     CommandResult result =
         CommandResult.runCommand(

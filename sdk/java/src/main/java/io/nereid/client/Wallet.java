@@ -20,7 +20,6 @@ import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
@@ -28,6 +27,7 @@ import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.config.ClientConfig;
@@ -286,8 +286,8 @@ public final class Wallet implements AutoCloseable {
   }
 
   /** The blocking form of {@link AsyncWallet#endMandate}. */
-  public boolean endMandate(Hash grantId) {
-    return connection.await(() -> core.endMandate(grantId, timeout));
+  public void endMandate(Grant.Terms mandate) {
+    connection.await(() -> core.endMandate(mandate, timeout));
   }
 
   /** Returns the calls that draw on other channels' mandates and holds. */

@@ -31,6 +31,8 @@ record PaymentReport(
   /** Of a failure, which says nothing about the payment. The usual 1 would mean abandoned. */
   static final int ERROR_EXIT_CODE = 6;
 
+  static final String LOOKUP_COMMAND = "nereid wallet status ADDRESS -r REFERENCE";
+
   static PaymentReport fromResult(PaymentResult result, Amounts amounts) {
     Payment payment = result.payment();
     DebitEvidence debit = result.debit();
@@ -63,6 +65,11 @@ record PaymentReport(
 
   /** Prints the report, and returns the command's exit code. */
   int print(Output output) {
+    return print(output, LOOKUP_COMMAND);
+  }
+
+  /** {@code lookupCommand} tells what became of the payment. */
+  int print(Output output, String lookupCommand) {
     String summary =
         "%s %s to %s\n  reference  %s%s"
                 .formatted(
@@ -72,14 +79,18 @@ record PaymentReport(
                     Terminal.sanitize(reference),
                     transferId == null ? "" : "\n  transfer   " + transferId)
             + (split == null ? "" : "\n  parts      " + split.parts().size());
-    output.printResult(this, describeStatus(status, duplicate, summary, message));
+    output.printResult(this, describeStatus(status, duplicate, summary, message, lookupCommand));
 
     return getExitCode(status);
   }
 
   static String describeStatus(
-      PaymentResult.Status status, boolean duplicate, String summary, @Nullable String message) {
-    String check = "'nereid wallet status ADDRESS -r REFERENCE'";
+      PaymentResult.Status status,
+      boolean duplicate,
+      String summary,
+      @Nullable String message,
+      String lookupCommand) {
+    String check = "'" + lookupCommand + "'";
     return switch (status) {
       case FINAL -> (duplicate ? "Final (paid earlier, not again): " : "Final: ") + summary;
       case PENDING ->

@@ -2,6 +2,7 @@ package io.nereid.cli.wallet;
 
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
+import io.nereid.client.Amounts;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
 import io.nereid.client.wallet.Payment;
@@ -102,6 +103,17 @@ final class PaymentStatusCommand implements Callable<Integer> {
 
   private int printPayment(Address address, String text) throws IOException {
     PaymentLookup lookup = findPayment(address, text);
+    return printLookup(
+        output, options.readAmounts(), lookup, address, text, PaymentReport.LOOKUP_COMMAND);
+  }
+
+  static int printLookup(
+      Output output,
+      Amounts amounts,
+      PaymentLookup lookup,
+      Address address,
+      String text,
+      String lookupCommand) {
     DebitEvidence debit = lookup.debit();
     if (debit != null) {
       Receipt receipt = lookup.receipt();
@@ -119,8 +131,8 @@ final class PaymentStatusCommand implements Callable<Integer> {
                   lookup.message(),
                   debit,
                   receipt == null ? null : receipt.credit()),
-              options.readAmounts())
-          .print(output);
+              amounts)
+          .print(output, lookupCommand);
     }
     output.printResult(
         new Unpaid(lookup.status(), lookup.message(), address, text),
@@ -128,7 +140,8 @@ final class PaymentStatusCommand implements Callable<Integer> {
             lookup.status(),
             false,
             "'" + Terminal.sanitize(text) + "' to " + address,
-            lookup.message()));
+            lookup.message(),
+            lookupCommand));
     return PaymentReport.getExitCode(lookup.status());
   }
 

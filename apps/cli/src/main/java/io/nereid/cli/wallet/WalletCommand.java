@@ -36,6 +36,8 @@ public final class WalletCommand {
     factories.put("summary", () -> new SummaryCommand());
     factories.put("payouts", () -> new PayoutsCommand());
     factories.put("device", () -> new DeviceCommand());
+    factories.put("mandate", () -> new MandateCommand());
+    factories.put("hold", () -> new HoldCommand());
     factories.put("delegate", () -> new DelegateCommand());
     factories.put("revoke", () -> new RevokeCommand());
     factories.put("passphrase", () -> new PassphraseCommand());

@@ -1,12 +1,9 @@
 package io.nereid.client.rpc;
 
 import io.nereid.client.ZoneSealedException;
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.EvidenceVerifier;
@@ -47,35 +44,6 @@ public record GrantClient(NetworkClient network) {
     GrantRevocation order = GrantRevocation.sign(grant, key);
     return logOrder(
         grant.channel(), "/v1/grant-revocations", order, new Entry.GrantRevoked(order), timeout);
-  }
-
-  /** Returns false if the channel of {@code payer}, its owner or a device, lists no such grant. */
-  public CompletableFuture<Boolean> endMandate(
-      ReadCredentials payer, Hash grantId, Duration timeout) {
-    Deadline deadline = Deadline.after(network.getLoop(), timeout);
-    return network
-        .createReader(payer)
-        .listGrants(timeout)
-        .thenCompose(
-            list -> {
-              for (ActiveGrant grant : list.grants()) {
-                if (grant.terms().computeId().equals(grantId)) {
-                  requireMandate(grant);
-                  return revokeGrant(grant.terms(), payer.key(), deadline.getRemaining())
-                      .thenApply(unused -> true);
-                }
-              }
-              return CompletableFuture.completedFuture(false);
-            });
-  }
-
-  private static void requireMandate(ActiveGrant grant) {
-    if (grant.terms().kind() != Grant.Kind.MANDATE) {
-      throw new ApiException(
-          ErrorCode.ORDER_REJECTED,
-          "kind of grant %s is %s, expected MANDATE; only its payee ends a hold"
-              .formatted(grant.id(), grant.terms().kind()));
-    }
   }
 
   /**

@@ -23,14 +23,15 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.grant.ActiveGrant;
 import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.runtime.disk.Disk;
@@ -291,9 +292,17 @@ public final class AsyncWallet implements AutoCloseable {
     return issuePayeeGrant(options.toDraft(), timeout);
   }
 
-  /** Ends a mandate of this channel. Returns false if the zone lists no grant with that id. */
-  public CompletableFuture<Boolean> endMandate(Hash grantId, Duration timeout) {
-    return new GrantClient(network).endMandate(owner, grantId, timeout);
+  /**
+   * Returns the zone's verified proof that a mandate of this channel can never pay again. Only its
+   * payee ends a hold.
+   */
+  public CompletableFuture<Inclusion> endMandate(Grant.Terms mandate, Duration timeout) {
+    if (mandate.kind() != Grant.Kind.MANDATE || !mandate.channel().equals(getAddress())) {
+      throw new IllegalArgumentException(
+          "the grant is a %s of %s, expected a MANDATE of %s"
+              .formatted(mandate.kind(), mandate.channel(), getAddress()));
+    }
+    return new GrantClient(network).revokeGrant(mandate, owner.key(), timeout);
   }
 
   /** Returns the calls that draw on other channels' mandates and holds. */

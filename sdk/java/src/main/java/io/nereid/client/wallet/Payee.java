@@ -13,6 +13,7 @@ import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
@@ -48,6 +49,7 @@ public final class Payee {
    * caller checks the terms, and that it has not accepted the grant's id for another order.
    */
   public CompletableFuture<GrantStatus> verifyGrant(GrantEvidence evidence, Duration timeout) {
+    requireCapturable(evidence);
     Deadline deadline = createDeadline(timeout);
     int zone = evidence.grants().terms().channel().zone();
     return getGrantStatus(evidence.grants(), timeout)
@@ -173,6 +175,20 @@ public final class Payee {
           "the grant is for key %s of network %s, expected key %s of network %s"
               .formatted(terms.grantee(), terms.networkId(), key, networkId));
     }
+  }
+
+  /** A zone logs a hold whose total is reserved, even if its terms let no capture take that. */
+  private static void requireCapturable(GrantEvidence evidence) {
+    Grant.Terms terms = evidence.grants().terms();
+    long logTime = evidence.inclusion().header().time();
+    VerificationException.require(
+        terms.kind() != Grant.Kind.HOLD
+            || (terms.limits().paymentLimit() == terms.limits().periodLimit()
+                && terms.startsAt() <= logTime),
+        "the hold has %s and starts_at %d, expected equal limits and a start by %d",
+        terms.limits(),
+        terms.startsAt(),
+        logTime);
   }
 
   private static void requireKind(GrantChain grants, Grant.Kind expected) {

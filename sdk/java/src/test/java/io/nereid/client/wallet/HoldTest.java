@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nereid.client.TestWallet;
+import io.nereid.client.rpc.ServiceClient;
 import io.nereid.client.wallet.PaymentResult.Status;
+import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
@@ -16,16 +19,20 @@ import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.grant.Draw;
+import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantRevocation;
 import io.nereid.protocol.grant.GrantStatus.State;
 import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -74,9 +81,8 @@ class HoldTest extends DrawFixture {
 
   @Test
   void payerCannotEndIt() {
-    assertThatThrownBy(
-            () -> alice.join(alice.getCore().endMandate(hold.terms().computeId(), TIMEOUT)))
-        .hasMessageContaining("only its payee");
+    assertThatThrownBy(() -> alice.join(alice.getCore().endMandate(hold.terms(), TIMEOUT)))
+        .hasMessageContaining("expected a MANDATE");
     GrantRevocation revocation = GrantRevocation.sign(hold.terms(), alice.getSigner().key());
 
     assertThat(readError(post("/v1/grant-revocations", revocation)).code())
@@ -150,6 +156,72 @@ class HoldTest extends DrawFixture {
         .isInstanceOf(VerificationException.class);
     assertThatThrownBy(() -> new HoldOptions(shop.getAddress(), 1, Duration.ofDays(31), "hotel"))
         .hasMessageContaining("30 days");
+  }
+
+  @Test
+  void payeeRejectsAHoldThatItCannotCaptureAtOnce() {
+    Grant.Terms model = hold.terms();
+    for (long number = 2; number <= 3; number++) {
+      Grant.Terms terms =
+          new Grant.Terms(
+              model.networkId(),
+              model.channel(),
+              number,
+              Grant.Kind.HOLD,
+              model.grantee(),
+              model.recipient(),
+              null,
+              model.deadline(),
+              number == 2 ? model.expiresAt() : model.startsAt(),
+              model.expiresAt(),
+              new Limits(number == 2 ? 10 : 1, 10, 0),
+              "");
+      GrantEvidence evidence =
+          post("/v1/grants", new GrantChain(terms.sign(alice.getSigner().key()), null))
+              .decodeJson(GrantEvidence.class);
+
+      assertThatThrownBy(() -> getPayee().verifyGrant(evidence, TIMEOUT))
+          .hasMessageContaining("expected equal limits and a start");
+    }
+  }
+
+  @Test
+  void policyLimitsNewHoldsAndAFreezeStopsCaptures() {
+    SigningKey key = SigningKey.generate(simulation.getRandom());
+    cluster.setPermissions(
+        Permissions.INITIAL.withKey(
+            new Permissions.ServiceKey("aml", Permissions.Role.COMPLIANCE, key.getPublicKey())));
+    ServiceClient compliance = new ServiceClient(shop.getNetwork(), key);
+    shop.join(compliance.setLimits(alice.getAddress(), new Limits(10, 10, 0), TIMEOUT));
+    assertThatThrownBy(() -> placeHold(alice, 11, LIFETIME, "a"))
+        .hasMessageContaining("policy_limit");
+
+    shop.join(compliance.setFrozen(alice.getAddress(), true, TIMEOUT));
+    assertThat(capture(hold, 1, "fare").reason()).isEqualTo(AbandonReason.CHANNEL_FROZEN);
+    shop.join(getPayee().voidHold(hold, TIMEOUT));
+    assertThat(listGrants()).isEmpty();
+  }
+
+  @Test
+  void holdsThatKeepConflictingDelayThePayerByAtMostASecondAtOnce() {
+    List<Draw> stale = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      stale.add(signDraw(placeHold(alice, 1, LIFETIME, "hostile-" + i), 1, "a"));
+    }
+    alice.pay(shop, 1, "winner");
+    NodeId leader = cluster.waitForLeader(0);
+    Duration longest = Duration.ZERO;
+    for (int i = 0; i < 30; i++) {
+      for (Draw draw : stale) {
+        var unused = cluster.send(leader, SimulatedCluster.createPost("/v1/draws", draw), TIMEOUT);
+      }
+      simulation.runFor(Duration.ofMillis(300));
+      Duration start = simulation.getElapsedTime();
+      assertThat(alice.pay(shop, 1, "tea-" + i).status()).isEqualTo(Status.FINAL);
+      longest = Collections.max(List.of(longest, simulation.getElapsedTime().minus(start)));
+    }
+
+    assertThat(longest).isBetween(Duration.ofMillis(500), Duration.ofMillis(1_100));
   }
 
   @Test

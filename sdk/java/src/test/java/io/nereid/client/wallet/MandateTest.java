@@ -128,15 +128,13 @@ class MandateTest extends DrawFixture {
     assertThat(createMandate(alice.restoreFromKey(), "music")).isEqualTo(mandate);
     charge(mandate, 5, "a");
     Draw prepared = signDraw(mandate, 5, "b");
-    assertThat(alice.join(alice.getCore().endMandate(mandate.terms().computeId(), TIMEOUT)))
-        .isTrue();
+    alice.join(alice.getCore().endMandate(mandate.terms(), TIMEOUT));
 
     assertThat(readError(post("/v1/draws", prepared)).code()).isEqualTo(ErrorCode.GRANT_ENDED);
     assertThat(charge(mandate, 5, "b").reason()).isEqualTo(AbandonReason.GRANT_ENDED);
     assertThat(charge(mandate, 5, "a").duplicate()).isTrue();
     assertThat(getStatus(mandate).state()).isEqualTo(State.ENDED);
-    assertThat(alice.join(alice.getCore().endMandate(mandate.terms().computeId(), TIMEOUT)))
-        .isFalse();
+    alice.join(alice.getCore().endMandate(mandate.terms(), TIMEOUT));
 
     GrantChain renewed = createMandate(alice, "music");
     assertThat(charge(renewed, 5, "a").duplicate()).isTrue();
@@ -153,8 +151,7 @@ class MandateTest extends DrawFixture {
     assertThat(charge(video, 51, "a").reason()).isEqualTo(AbandonReason.GRANT_LIMIT);
     assertThat(charge(video, 50, "a").status()).isEqualTo(Status.FINAL);
     assertThat(phone.pay(shop, 21, "b").reason()).isEqualTo(AbandonReason.GRANT_LIMIT);
-    assertThat(phone.join(phone.getCore().endMandate(mandate.terms().computeId(), TIMEOUT)))
-        .isTrue();
+    phone.join(phone.getCore().endMandate(mandate.terms(), TIMEOUT));
     revokeDevice(phone);
     assertThat(charge(video, 1, "c").reason()).isEqualTo(AbandonReason.GRANT_ENDED);
   }

@@ -130,6 +130,9 @@ final class GrantRules {
     if (row.isFrozen()) {
       return reject("channel_frozen: channel %s can place no hold", address);
     }
+    if (row.policy() != null && !row.policy().allowsAmount(total, time)) {
+      return reject("policy_limit: period_limit %d exceeds the rest of the channel's limit", total);
+    }
     if (device != null && !device.allowsAmount(total, time)) {
       return reject("grant_limit: period_limit %d exceeds the rest of the device's limit", total);
     }

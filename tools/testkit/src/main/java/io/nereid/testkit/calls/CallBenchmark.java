@@ -68,6 +68,8 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
         sdk.timePayment(employers.get(i), rowCount, remoteRecipient);
         cli.timePayment(employers.get(i), rowCount, remoteRecipient);
         grants.timeDevices(employers.get(i), rowCount, remoteRecipient);
+        new DrawCalls(fixture, timer, cli, http)
+            .timeDraws(employers.get(i), rowCount, remoteRecipient);
         http.timeReads(merchant);
         sdk.timeReads(merchant);
         cli.timeReads(merchant);

@@ -10,14 +10,22 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.audit.AuditProof;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.Inclusion;
+import io.nereid.protocol.grant.Draw;
+import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
+import io.nereid.protocol.grant.GrantQuery;
+import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.Limits;
+import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.calls.CallFixture.Account;
 import java.net.URI;
@@ -58,10 +66,7 @@ final class HttpCalls implements AutoCloseable {
         SAMPLE_COUNT,
         index -> {
           Submission submission = payer.signPayment(new Payment(recipient, 1, "http-" + index));
-          Outcome outcome = fetchJson(createPost(url, submission), Outcome.class);
-          if (!(outcome instanceof Outcome.Final)) {
-            throw new VerificationException("the outcome is " + outcome + ", expected a receipt");
-          }
+          requireReceipt(fetchJson(createPost(url, submission), Outcome.class));
         });
   }
 
@@ -114,6 +119,43 @@ final class HttpCalls implements AutoCloseable {
                     leader + "/v1/key-revocations",
                     signer.signRevocation(terms.apply(index).grantee())),
                 Inclusion.class));
+  }
+
+  /** Times a charge, with its two requests and its signing. A capture has the same ones. */
+  void timeDraws(GrantChain mandate, SigningKey key, int size) {
+    String leader = findLeaderUrl(CallFixture.ZONE);
+    IntFunction<PreparedDraw> prepare =
+        index ->
+            fetchJson(
+                createPost(
+                    leader + "/v1/draws/prepare",
+                    DrawRequest.sign(mandate, 1, "http-" + index, Hash.ZERO, key)),
+                PreparedDraw.class);
+    timeCall(
+        "charge",
+        size,
+        SAMPLE_COUNT,
+        index -> {
+          PreparedDraw.Unpaid unpaid = (PreparedDraw.Unpaid) prepare.apply(index);
+          Draw draw =
+              new Draw(
+                  SignedTransfer.sign(unpaid.terms(), key, mandate), unpaid.encryptedOpening());
+          requireReceipt(fetchJson(createPost(leader + "/v1/draws", draw), Outcome.class));
+        });
+    timeCall(
+        "repeat a charge",
+        size,
+        SAMPLE_COUNT,
+        index -> requireReceipt(((PreparedDraw.Paid) prepare.apply(index)).outcome()));
+    HttpRequest.Builder status =
+        createPost(leader + "/v1/grant-status", GrantQuery.sign(mandate, key));
+    timeCall("grant status", size, SAMPLE_COUNT, _ -> fetchJson(status, GrantStatus.class));
+  }
+
+  private static void requireReceipt(Outcome outcome) {
+    if (!(outcome instanceof Outcome.Final)) {
+      throw new VerificationException("the outcome is " + outcome + ", expected a receipt");
+    }
   }
 
   void timeAudit() {

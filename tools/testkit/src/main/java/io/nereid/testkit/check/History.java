@@ -49,6 +49,7 @@ final class History {
   final TimelyResolution resolution = new TimelyResolution(this);
   final Conservation conservation = new Conservation(this);
   final GrantLimits grantLimits = new GrantLimits(this);
+  final DrawnOnce drawnOnce = new DrawnOnce(this);
   final FaultWindow anyFault;
 
   /** Faults of the ledger, the watchtowers or the network, which an audit needs. */
@@ -87,6 +88,7 @@ final class History {
             new KnownErrorHasNoEffect(this),
             resolution,
             grantLimits,
+            drawnOnce,
             new AtomicSplits(this),
             new ExactExits(this));
   }

@@ -230,6 +230,11 @@ public final class HistoryChecker {
     history.grantLimits.recordPolicy(view.channel(), limits, view.sequence());
   }
 
+  /** Records the abandonment of a draw that only one store has tried, and that none tries again. */
+  public synchronized void recordAbandonedDraw(Address payer, Address recipient, String reference) {
+    history.drawnOnce.recordAbandonment(payer, recipient, reference);
+  }
+
   /** Records, for P2 alone, a header that left a replica and may never be released. */
   public synchronized void recordSignedHeader(SignedHeader signed) {
     history.notifyInvariants(it -> it.onHeaderSigned(signed.header()));

@@ -17,6 +17,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
@@ -170,6 +171,12 @@ final class TrafficObserver {
     byte[] body = response.body().array();
     if (path.endsWith("/v1/transfers")) {
       observeOutcome(Json.decode(request, Submission.class), Json.decode(body, Outcome.class));
+    } else if (path.endsWith("/v1/draws")) {
+      observeEvidence(Json.decode(body, Outcome.class));
+    } else if (path.endsWith("/v1/draws/prepare")) {
+      if (Json.decode(body, PreparedDraw.class) instanceof PreparedDraw.Paid(Outcome outcome)) {
+        observeEvidence(outcome);
+      }
     } else if (path.endsWith("/v1/transfers/batch")) {
       List<Submission> batch = BatchFormat.SUBMISSIONS.decode(request);
       for (Decoder frames = new Decoder(body); frames.position() < body.length; ) {
@@ -189,6 +196,10 @@ final class TrafficObserver {
     context
         .coverage()
         .increment("outcome." + outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+    observeEvidence(outcome);
+  }
+
+  private void observeEvidence(Outcome outcome) {
     switch (outcome) {
       case Outcome.Final(Receipt receipt) -> {
         observeDebit(receipt.debit());

@@ -32,6 +32,7 @@ final class Wallets {
   private final List<HonestWallet> honestWallets = new ArrayList<>();
   private final List<MaliciousWallet> maliciousWallets = new ArrayList<>();
   private final List<GrantWorkload> grantWorkloads = new ArrayList<>();
+  private final List<DrawWorkload> drawWorkloads = new ArrayList<>();
   private final Map<Address, SigningKey> keys = new LinkedHashMap<>();
   private final Set<Integer> exitingZones = new HashSet<>();
 
@@ -63,6 +64,7 @@ final class Wallets {
                     .toList()));
     for (MaliciousWallet wallet : maliciousWallets) {
       grantWorkloads.add(new GrantWorkload(context, wallet.getOwner(), listChannels(), serviceKey));
+      drawWorkloads.add(new DrawWorkload(context, wallet.getOwner(), listChannels()));
     }
   }
 
@@ -100,6 +102,7 @@ final class Wallets {
     context.repeatWhile(condition, gapMillis, this::runHonestStep);
     context.repeatWhile(condition, 2 * gapMillis, this::runAttack);
     context.repeatWhile(condition, 2 * gapMillis, this::runGrantStep);
+    context.repeatWhile(condition, 3 * gapMillis, this::runDrawStep);
     if (context.scenario().hasExits()) {
       int zone = context.getRandom().nextInt(context.getZoneCount());
       scheduleExit(zone, exitPeriod, () -> fileStaleExit(zone));
@@ -174,6 +177,13 @@ final class Wallets {
     int zone = context.getRandom().nextInt(grantWorkloads.size());
     if (!isSuspended(zone)) {
       grantWorkloads.get(zone).runStep();
+    }
+  }
+
+  private void runDrawStep() {
+    int zone = context.getRandom().nextInt(drawWorkloads.size());
+    if (!isSuspended(zone)) {
+      drawWorkloads.get(zone).runStep();
     }
   }
 

@@ -41,6 +41,9 @@ enum Defect {
   RULES_CHANGE_BEFORE_LAST_UPGRADE,
   NO_READ_PRIORITIES,
   GRANT_LIMITS_IGNORED,
+  DRAW_WITHOUT_SEARCH,
+  UNPREPARED_DRAW_ACCEPTED,
+  HOLDS_RESERVE_NOTHING,
   ONLY_FIRST_SPLIT_MEMBER_DEBITED;
 
   private static final String REPLICATION = "io.nereid.replication.";
@@ -67,6 +70,24 @@ enum Defect {
                   "findGrantRefusal",
                   "allowsAmount",
                   (code, _) -> code.pop2().pop2().pop().iconst_1()));
+      case DRAW_WITHOUT_SEARCH ->
+          List.of(
+              new CodePatch(
+                  ZONE + "leader.DrawService", "answerRequest", "isEmpty", returnValue(true)));
+      case UNPREPARED_DRAW_ACCEPTED ->
+          List.of(
+              new CodePatch(
+                  ZONE + "leader.GrantGate",
+                  "tryRejectUnprepared",
+                  "hasPayeeSigner",
+                  returnValue(false)));
+      case HOLDS_RESERVE_NOTHING ->
+          List.of(
+              new CodePatch(
+                  ZONE + "state.TransferRules",
+                  "hasFunds",
+                  "computeHeldTotal",
+                  (code, _) -> code.pop2().pop().lconst_0()));
       case ONLY_FIRST_SPLIT_MEMBER_DEBITED -> {
         ClassDesc skipped = ClassDesc.of(ZONE + "state.Decision$Skipped");
         yield List.of(

@@ -43,6 +43,9 @@ class DefectTest {
     "DELIVERY_COUNTED_TWICE,               Settlement,        305",
     "RULES_CHANGE_BEFORE_LAST_UPGRADE,     RollingUpgrade,    58",
     "GRANT_LIMITS_IGNORED,                 GrantLimits,       3",
+    "DRAW_WITHOUT_SEARCH,                  DrawnOnce,         3",
+    "UNPREPARED_DRAW_ACCEPTED,             InvalidNeverSigned, 3",
+    "HOLDS_RESERVE_NOTHING,                HeldFunds,         3",
     "ONLY_FIRST_SPLIT_MEMBER_DEBITED,      AtomicSplits,      3",
     "NO_READ_PRIORITIES,                   OverloadProgress,  47"
   })

@@ -67,8 +67,16 @@ public final class ExitScenarios {
             new LostGroup(options)),
         new Definition(
             "grants",
-            "Devices, a thief's copies and freezes under faults. No limit is exceeded.",
+            "Devices, mandates, holds, hostile grantees and freezes under faults. No limit is exceeded.",
             new Grants(options)),
+        new Definition(
+            "grants-sealed",
+            "Destroys the zone of an offline payer with a mandate and a hold. All are paid exactly.",
+            new GrantsInSealedZone(options, false)),
+        new Definition(
+            "grants-lost",
+            "grants-sealed with the zone's watchtowers destroyed, so that the payee proves its draws.",
+            new GrantsInSealedZone(options, true)),
         new Definition(
             "equivocation",
             "A conflicting signature retires a zone's key. Honest evidence cannot.",

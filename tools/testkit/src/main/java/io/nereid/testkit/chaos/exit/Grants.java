@@ -21,6 +21,8 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.grant.DeviceAuthorization;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.ChaosRun;
@@ -39,19 +41,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * In each round a phone and a thief's copy of it pay through one fault. The channel is then frozen,
- * and the phone revoked. At the end the owner exits a frozen channel with a phone's evidence, and a
- * reader of the feed has seen every debit once.
+ * In each round a phone, a thief's copy of it, and a payee with a mandate and a hold pay through
+ * one fault. The channel is then frozen, and the grants ended. At the end the owner exits a frozen
+ * channel that has an open hold, and a reader of the feed has seen every debit once.
  */
 final class Grants implements Scenario {
   private static final long DEPOSIT = 1_000_000;
   private static final long AMOUNT = 10;
   private static final Limits LIMITS = new Limits(AMOUNT, 20 * AMOUNT, 1_000);
+
+  /** More than a round can capture, so that some of it is always held. */
+  private static final long HOLD_TOTAL = DEPOSIT / 2;
+
   private static final Duration TIMEOUT = Waits.RECOVERY_TIMEOUT;
   private static final List<Fault> FAULTS =
       List.of(ProcessFaults::killLeader, ProcessFaults::loseWatchtower);
@@ -93,7 +99,8 @@ final class Grants implements Scenario {
                 network ->
                     CompletableFuture.completedFuture(new ServiceClient(network, serviceKey)));
     Address shop = run.getClients().addChannel(1, SigningKey.generate(run.getRandom()));
-    try (Wallet owner = Wallets.openNewWallet(run, 0)) {
+    try (Wallet owner = Wallets.openNewWallet(run, 0);
+        PayeeServers payee = new PayeeServers(run, shop)) {
       Wallets.requireFinal(
           "the deposit",
           owner.deposit(run.getCluster().getTreasuryKey(), DEPOSIT, "funds").status());
@@ -101,6 +108,8 @@ final class Grants implements Scenario {
       try (Phone phone = addPhone(run, owner, LIMITS)) {
         payThroughFault(
             run,
+            owner,
+            payee,
             phone,
             shop,
             new Round(run, 0, 0, true, run.getRandom()),
@@ -113,6 +122,8 @@ final class Grants implements Scenario {
         try (Phone phone = addPhone(run, owner, LIMITS)) {
           payThroughFault(
               run,
+              owner,
+              payee,
               phone,
               shop,
               new Round(run, 0, round / FAULTS.size(), true, run.getRandom()),
@@ -123,7 +134,7 @@ final class Grants implements Scenario {
       }
       long debitCount = checkFeed(run, service, owner.getAddress());
       run.recordMeasurement("device_payments", debitCount);
-      exitWithDeviceEvidence(run, service, owner, DEPOSIT - debitCount * AMOUNT);
+      exitWithDeviceEvidence(run, service, owner, payee, DEPOSIT - debitCount * AMOUNT);
     }
   }
 
@@ -174,35 +185,73 @@ final class Grants implements Scenario {
         wallets.getLast());
   }
 
-  /** Both wallets pay the same references, faster than the limit allows. */
+  /**
+   * Each grant has several signers of the same references, who are faster than its limit allows.
+   * The phone's mandate shares its limit.
+   */
   private static void payThroughFault(
-      ChaosRun run, Phone phone, Address shop, Round round, Fault fault) {
+      ChaosRun run,
+      Wallet owner,
+      PayeeServers payee,
+      Phone phone,
+      Address shop,
+      Round round,
+      Fault fault) {
+    GrantChain mandate = payee.createMandate(phone.wallet, LIMITS, "music");
+    GrantChain hold = payee.placeHold(owner, HOLD_TOTAL, "ride");
+    List<IntPredicate> payers = new ArrayList<>();
+    for (Wallet wallet : List.of(phone.wallet, phone.copy)) {
+      payers.add(index -> wallet.pay(shop, AMOUNT, phone.grantId + "/" + index).reason() == null);
+    }
+    payers.addAll(payee.listDrawers(mandate, AMOUNT));
+    payers.addAll(payee.listDrawers(hold, AMOUNT));
     AtomicBoolean isHealed = new AtomicBoolean();
-    AtomicLong refusedCount = new AtomicLong();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<CompletableFuture<Void>> payers = new ArrayList<>();
-      for (Wallet wallet : List.of(phone.wallet, phone.copy)) {
-        payers.add(
-            CompletableFuture.runAsync(
-                () -> {
-                  for (int index = 0; !isHealed.get(); index++) {
-                    if (wallet.pay(shop, AMOUNT, phone.grantId + "/" + index).reason() != null) {
-                      refusedCount.incrementAndGet();
-                      Waits.sleep(Duration.ofMillis(100));
-                    }
-                  }
-                },
-                threads));
-      }
+      List<CompletableFuture<Void>> tasks =
+          payers.stream()
+              .map(
+                  it ->
+                      CompletableFuture.runAsync(() -> payUntilHealed(run, it, isHealed), threads))
+              .toList();
       try {
         fault.inject(round);
         run.waitUntilHealthy();
       } finally {
         isHealed.set(true);
       }
-      payers.forEach(CompletableFuture::join);
+      tasks.forEach(CompletableFuture::join);
     }
-    run.recordMeasurement("device_refusals", refusedCount.get());
+    endPayeeGrants(run, owner, payee, mandate, hold);
+  }
+
+  private static void payUntilHealed(ChaosRun run, IntPredicate payer, AtomicBoolean isHealed) {
+    int refusalCount = 0;
+    for (int index = 0; !isHealed.get(); index++) {
+      if (!payer.test(index)) {
+        run.recordMeasurement("device_refusals", ++refusalCount);
+        Waits.sleep(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  /** First the owner tries to spend one unit of what the hold still reserves. */
+  private static void endPayeeGrants(
+      ChaosRun run, Wallet owner, PayeeServers payee, GrantChain mandate, GrantChain hold) {
+    owner.endMandate(mandate.terms());
+    long heldAmount = payee.getPayee().getGrantStatus(hold).remainder();
+    long amount = owner.getBalance().balance() - heldAmount + 1;
+    PaymentResult overdraft =
+        owner.pay(hold.requireRecipient(), amount, "held/" + hold.terms().number());
+    run.require(
+        overdraft.reason() == AbandonReason.INSUFFICIENT_FUNDS,
+        "HeldFunds",
+        "a payment of held money ended with " + overdraft);
+    payee.getPayee().voidHold(hold);
+    ChannelView view = owner.await(core -> core.getReader().getView(TIMEOUT));
+    for (GrantChain grant : List.of(mandate, hold)) {
+      run.getChecker().recordGrantEnd(grant.terms().computeId(), view);
+      payee.requireEnded(grant, GrantStatus.State.ENDED);
+    }
   }
 
   private static void checkFreeze(ChaosRun run, ServiceClient service, Phone phone, Address shop) {
@@ -278,12 +327,16 @@ final class Grants implements Scenario {
         debits.stream().map(Transfer::reference).distinct().count() == debits.size(),
         "PaidOnce",
         "a reference was paid twice");
+    run.recordMeasurement(
+        "draws", debits.stream().filter(it -> it.reference().startsWith("draw/")).count());
     return debits.size();
   }
 
   private static void exitWithDeviceEvidence(
-      ChaosRun run, ServiceClient service, Wallet owner, long expected) {
+      ChaosRun run, ServiceClient service, Wallet owner, PayeeServers payee, long expected) {
     LedgerTally ledger = new LedgerTally(run);
+    GrantChain hold = payee.placeHold(owner, expected, "open");
+    GrantChain mandate = payee.createMandate(owner, LIMITS, "open");
     try (Phone phone = addPhone(run, owner, LIMITS)) {
       run.getClients().call(_ -> service.setFrozen(owner.getAddress(), true, TIMEOUT));
       phone.wallet.refreshEvidence();
@@ -292,6 +345,7 @@ final class Grants implements Scenario {
     owner.exit();
     ledger.waitUntil("the exit", 0, _ -> ledger.getExits().size() == 1);
     ledger.waitForPayouts();
+    Stream.of(hold, mandate).forEach(it -> payee.requireEnded(it, GrantStatus.State.EXITED));
     run.recordMeasurement("exits_paid_exactly", WalletExit.countExact(run, owner, expected));
   }
 }
