@@ -40,7 +40,7 @@ info:
     | `sequence_taken` | 409 | yes | Another transfer has the sequence. A grantee gets this in place of `conflict` |
     | `order_rejected` | 422 | no | A grant, its revocation or a policy order was not logged; the message says why |
     | `incomplete_split` | 409 | no | Send all transfers of the split again, in one batch |
-    | `not_enabled` | 403 | no | The operator has not enabled grants, or the zone does not execute this kind |
+    | `not_enabled` | 403 | no | The operator has not enabled grants |
     | `claim_rejected` | 422 | for an `expiring` claim | The claim is invalid, or the contract rejects it in its current state |
 paths:
   /v1/transfers:

@@ -49,6 +49,19 @@ public final class TrainingRun {
         "--timeout=2m",
         2);
     runCommand("wallet", "pay", "-w", payer.path(), payee.readKeyFile().address(), 1);
+    Path hold = directory.resolve("hold.json");
+    runCommand(
+        "wallet",
+        "hold",
+        "place",
+        "-w",
+        payer.path(),
+        payee.readKeyFile().address(),
+        1,
+        "--label=training",
+        "-o",
+        hold);
+    runCommand("wallet", "hold", "capture", "-w", payee.path(), hold, 1);
     runCommand("wallet", "balance", "-w", payee.path(), "--json");
     runCommand("wallet", "history", "-w", payee.path());
     runCommand("audit", "--cluster", directory);

@@ -142,7 +142,7 @@ class MerchantGrantsIT {
     GrantEvidence othersGrant =
         alice.placeHold(
             new HoldOptions(other, shop.signer.address().key(), 10_000, LIFETIME, "ride"));
-    alice.endMandate(mandate.grants().terms().computeId());
+    alice.endMandate(mandate.grants().terms());
 
     Map.of(
             "label is 'ride'", authorize("another", hold, 10_000),
@@ -227,7 +227,7 @@ class MerchantGrantsIT {
     int priorCount = listCharges().size();
     waitUntil(() -> listCharges().size(), count -> count >= priorCount + 2);
 
-    alice.endMandate(mandate.grants().terms().computeId());
+    alice.endMandate(mandate.grants().terms());
 
     assertThat(describeEnd("subscription")).startsWith("ended");
     List<StateRecord> debits = listCharges();

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     })
 final class HoldCommand {
   @SuppressWarnings("NullAway.Init")
-  private abstract static class Subcommand implements Callable<Integer> {
+  abstract static class Subcommand implements Callable<Integer> {
     @Mixin Output output;
     @Mixin WalletOptions options;
 

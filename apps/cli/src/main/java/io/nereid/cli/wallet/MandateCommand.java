@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
     })
 final class MandateCommand {
   @SuppressWarnings("NullAway.Init")
-  private abstract static class Subcommand implements Callable<Integer> {
+  abstract static class Subcommand implements Callable<Integer> {
     @Mixin Output output;
     @Mixin WalletOptions options;
 

@@ -7,6 +7,7 @@ import io.nereid.client.rpc.ReadCredentials;
 import io.nereid.client.rpc.ServiceClient;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.DeviceOptions;
+import io.nereid.client.wallet.Payment;
 import io.nereid.client.wallet.PaymentResult;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.protocol.api.ApiException;
@@ -14,6 +15,7 @@ import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -132,9 +134,8 @@ final class Grants implements Scenario {
           checkRevocation(run, owner, phone, shop);
         }
       }
-      long debitCount = checkFeed(run, service, owner.getAddress());
-      run.recordMeasurement("device_payments", debitCount);
-      exitWithDeviceEvidence(run, service, owner, payee, DEPOSIT - debitCount * AMOUNT);
+      long debitTotal = checkFeed(run, service, owner.getAddress());
+      exitWithDeviceEvidence(run, service, owner, payee, DEPOSIT - debitTotal);
     }
   }
 
@@ -187,7 +188,7 @@ final class Grants implements Scenario {
 
   /**
    * Each grant has several signers of the same references, who are faster than its limit allows.
-   * The phone's mandate shares its limit.
+   * The phone's mandate shares its limit, and every other payment is a split.
    */
   private static void payThroughFault(
       ChaosRun run,
@@ -200,8 +201,15 @@ final class Grants implements Scenario {
     GrantChain mandate = payee.createMandate(phone.wallet, LIMITS, "music");
     GrantChain hold = payee.placeHold(owner, HOLD_TOTAL, "ride");
     List<IntPredicate> payers = new ArrayList<>();
+    Address platform = run.getClients().addChannel(0, SigningKey.generate(run.getRandom()));
+    List<Split.Part> fee = List.of(new Split.Part(platform, 1));
     for (Wallet wallet : List.of(phone.wallet, phone.copy)) {
-      payers.add(index -> wallet.pay(shop, AMOUNT, phone.grantId + "/" + index).reason() == null);
+      payers.add(
+          index -> {
+            String reference = phone.grantId + "/" + index;
+            Payment payment = new Payment(shop, AMOUNT, reference, index % 2 == 0 ? null : fee);
+            return wallet.payAsync(payment).join().reason() == null;
+          });
     }
     payers.addAll(payee.listDrawers(mandate, AMOUNT));
     payers.addAll(payee.listDrawers(hold, AMOUNT));
@@ -292,9 +300,7 @@ final class Grants implements Scenario {
     }
   }
 
-  /**
-   * Returns the number of the channel's debits, which the feed must hold in order and once each.
-   */
+  /** Returns the sum of the channel's debits, which the feed must hold in order and once each. */
   private static long checkFeed(ChaosRun run, ServiceClient service, Address channel) {
     ChannelView view =
         run.getClients()
@@ -329,7 +335,11 @@ final class Grants implements Scenario {
         "a reference was paid twice");
     run.recordMeasurement(
         "draws", debits.stream().filter(it -> it.reference().startsWith("draw/")).count());
-    return debits.size();
+    run.recordMeasurement(
+        "device_payments",
+        debits.stream().filter(it -> !it.reference().startsWith("draw/")).count());
+    run.recordMeasurement("split_parts", debits.stream().filter(it -> it.split() != null).count());
+    return debits.stream().mapToLong(Transfer::amount).sum();
   }
 
   private static void exitWithDeviceEvidence(

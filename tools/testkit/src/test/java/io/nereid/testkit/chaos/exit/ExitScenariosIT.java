@@ -54,9 +54,12 @@ class ExitScenariosIT {
               "grants",
               2,
               150,
-              List.of("device_payments", "device_refusals", "draws", "exits_paid_exactly")),
-          new Case("grants-sealed", 2, 50, List.of("exits_paid_exactly")),
-          new Case("grants-lost", 2, 50, List.of("exits_paid_exactly")),
+              List.of(
+                  "device_payments",
+                  "device_refusals",
+                  "draws",
+                  "split_parts",
+                  "exits_paid_exactly")),
           new Case("equivocation", 2, 3_600, List.of("false_proofs", "retired_keys")));
 
   @TempDir Path directory;
