@@ -30,6 +30,7 @@ public final class BenchMerge {
             reports.stream().flatMap(report -> report.faults().stream()).toList(),
             first.audit(),
             first.servers(),
+            first.minutes().stream().map(BenchReport.Minute::rssMib).toList(),
             reports.stream().flatMap(report -> report.generators().stream()).toList(),
             first.startedAtMillis(),
             null));

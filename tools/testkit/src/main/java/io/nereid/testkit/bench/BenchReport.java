@@ -67,6 +67,7 @@ public record BenchReport(
     List<Generator> generators,
     List<Zone> zones,
     List<Second> timeline,
+    List<Minute> minutes,
     @Nullable ShardState shardState) {
   /** Unlike the API's JSON, a report has its 64-bit integers as numbers. */
   static final JsonMapper MAPPER =
@@ -195,6 +196,13 @@ public record BenchReport(
   public record Second(
       int second, @JsonProperty("final") long finalCount, double p50Ms, double p99Ms) {}
 
+  /**
+   * The payments that were scheduled in one minute.
+   *
+   * @param rssMib by role, the resident memory of the largest process at the minute's end
+   */
+  public record Minute(int minute, Percentiles latencyMs, Map<String, Long> rssMib) {}
+
   /** One shard's part of the totals, in a form that can be added, and the id of its run. */
   public record ShardState(int shard, String runId, Tally.Encoded tally) {}
 
@@ -206,6 +214,7 @@ public record BenchReport(
       List<String> faults,
       @Nullable Audit audit,
       @Nullable Map<String, RoleUsage> servers,
+      List<Map<String, Long>> rssMibByMinute,
       List<Generator> generators,
       long startedAtMillis,
       @Nullable ShardState shardState) {}
@@ -258,6 +267,7 @@ public record BenchReport(
         details.generators,
         tally.computeZones(),
         tally.computeTimeline(),
+        tally.computeMinutes(details.settings.seconds, details.rssMibByMinute),
         details.shardState);
   }
 

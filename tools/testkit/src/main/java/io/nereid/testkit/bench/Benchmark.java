@@ -1,5 +1,6 @@
 package io.nereid.testkit.bench;
 
+import java.util.Map;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.api.ApiException;
@@ -69,6 +70,7 @@ public final class Benchmark {
       long startedAtMillis,
       ExpectedAccounts expected,
       @Nullable ServerUsage servers,
+      List<Map<String, Long>> rssMibByMinute,
       BenchReport.@Nullable Audit audit,
       BenchReport.Generator generator) {}
 
@@ -205,11 +207,12 @@ public final class Benchmark {
     runtime.waitUntil(load, startTime);
     Duration initialCpuTime = getOwnCpuTime(wallets);
     ServerMonitor monitor = options.shard().index() == 0 ? startMonitor(runtime) : null;
+    MemoryTimeline memory = monitor == null ? null : new MemoryTimeline(monitor, startTime);
     if (options.killLeader()) {
-      superviseLoad(runtime, load, monitor, startTime + workload.getDuration().toNanos() / 2);
+      superviseLoad(runtime, load, monitor, memory, startTime + workload.getDuration().toNanos() / 2);
       killLeader(Objects.requireNonNull(target.cluster()), startTime);
     }
-    superviseLoad(runtime, load, monitor, startTime + Long.MAX_VALUE / 2);
+    superviseLoad(runtime, load, monitor, memory, startTime + Long.MAX_VALUE / 2);
 
     ExpectedAccounts expected = runtime.await(load);
     runtime.await(reads);
@@ -236,6 +239,7 @@ public final class Benchmark {
         startedAt.toEpochMilli(),
         expected,
         monitor == null ? null : monitor.stop(),
+        memory == null ? List.of() : memory.stop(),
         auditPoller == null ? null : runtime.await(auditPoller.stop()),
         generator);
   }
@@ -270,13 +274,15 @@ public final class Benchmark {
       LoadRuntime runtime,
       CompletableFuture<?> load,
       @Nullable ServerMonitor monitor,
+      @Nullable MemoryTimeline memory,
       long endTime) {
     for (long now = System.nanoTime();
         !load.isDone() && now - endTime < 0;
         now = System.nanoTime()) {
       runtime.waitUntil(load, now + Math.min(SAMPLE_PERIOD_NANOS, endTime - now));
-      if (monitor != null) {
+      if (monitor != null && memory != null) {
         monitor.sampleProcesses();
+        memory.sampleIfDue(System.nanoTime());
       }
     }
   }
@@ -300,6 +306,7 @@ public final class Benchmark {
             faults,
             measurement.audit,
             measurement.servers == null ? null : measurement.servers.summarize(finalCount),
+            measurement.rssMibByMinute,
             List.of(measurement.generator),
             measurement.startedAtMillis,
             options.shard().count() == 1

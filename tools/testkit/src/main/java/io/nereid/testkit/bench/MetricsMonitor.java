@@ -1,5 +1,7 @@
 package io.nereid.testkit.bench;
 
+import java.util.stream.Collectors;
+import java.util.TreeMap;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.runtime.config.Topology;
@@ -59,6 +61,20 @@ final class MetricsMonitor implements ServerMonitor {
       progress.printLine("The servers' CPU omits " + omitted + ": no /metrics, or a restart");
     }
     return new ServerUsage(elapsed, processes);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> sampleMemory() {
+    return sampleAll()
+        .thenApply(
+            samples ->
+                samples.values().stream()
+                    .collect(
+                        Collectors.toMap(
+                            sample -> ServerUsage.formatRole(sample.role),
+                            sample -> sample.residentBytes >> 20,
+                            Math::max,
+                            TreeMap::new)));
   }
 
   private CompletableFuture<Map<String, Sample>> sampleAll() {

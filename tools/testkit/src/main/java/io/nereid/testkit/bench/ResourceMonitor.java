@@ -1,5 +1,7 @@
 package io.nereid.testkit.bench;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.TreeMap;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -54,6 +56,17 @@ public final class ResourceMonitor implements ServerMonitor {
           usage.peakRssMib = Math.max(usage.peakRssMib, readPeakRssMib(pid).orElse(0L));
           usage.writtenBytes = Math.max(usage.writtenBytes, readWrittenBytes(pid).orElse(0L));
         });
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Long>> sampleMemory() {
+    Map<String, Long> residentMib = new TreeMap<>();
+    for (NodeId node : nodes.keySet()) {
+      readMaxField(cluster.getNode(node).pid(), "status", "VmRSS")
+          .ifPresent(
+              kib -> residentMib.merge(ServerUsage.formatRole(node.role()), kib / 1_024, Math::max));
+    }
+    return CompletableFuture.completedFuture(residentMib);
   }
 
   @Override

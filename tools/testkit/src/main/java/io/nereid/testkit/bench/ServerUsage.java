@@ -27,11 +27,15 @@ record ServerUsage(Duration elapsed, List<ProcessUsage> processes) {
       List<ProcessUsage> members = processes.stream().filter(it -> it.role == role).toList();
       if (!members.isEmpty()) {
         roles.put(
-            role.name().toLowerCase(Locale.ROOT),
+            formatRole(role),
             summarizeRole(members, (double) Math.max(1, paymentCount)));
       }
     }
     return roles;
+  }
+
+  static String formatRole(NodeId.Role role) {
+    return role.name().toLowerCase(Locale.ROOT);
   }
 
   private BenchReport.RoleUsage summarizeRole(List<ProcessUsage> members, double paymentCount) {

@@ -59,6 +59,7 @@ public final class Tally {
   }
 
   private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final int SECONDS_PER_MINUTE = 60;
 
   private static final class Second {
     final Histogram latency = Histograms.createCoarse();
@@ -214,6 +215,25 @@ public final class Tally {
                     Histograms.getMillis(seconds.get(index).latency, 50),
                     Histograms.getMillis(seconds.get(index).latency, 99)))
         .toList();
+  }
+
+  /** {@code rssMibByMinute} is empty in the reports of all but shard 0. */
+  List<BenchReport.Minute> computeMinutes(
+      double measuredSeconds, List<Map<String, Long>> rssMibByMinute) {
+    List<BenchReport.Minute> minutes = new ArrayList<>();
+    for (int minute = 0; minute * SECONDS_PER_MINUTE < measuredSeconds; minute++) {
+      Histogram histogram = Histograms.createCoarse();
+      seconds.stream()
+          .skip((long) minute * SECONDS_PER_MINUTE)
+          .limit(SECONDS_PER_MINUTE)
+          .forEach(second -> histogram.add(second.latency));
+      minutes.add(
+          new BenchReport.Minute(
+              minute,
+              Histograms.summarize(histogram),
+              minute < rssMibByMinute.size() ? rssMibByMinute.get(minute) : Map.of()));
+    }
+    return minutes;
   }
 
   Encoded encode() {

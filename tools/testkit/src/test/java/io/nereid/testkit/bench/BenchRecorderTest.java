@@ -1,5 +1,7 @@
 package io.nereid.testkit.bench;
 
+import java.util.Map;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -95,6 +97,20 @@ class BenchRecorderTest {
     BenchReport.Zone zone = merged.computeZones().getFirst();
     assertThat(zone.sentLatencyMs().max()).isCloseTo(1_500, withinPercentage(1));
     assertThat(merged.computeZones().getLast().receivedLatencyMs().max()).isZero();
+  }
+
+  @Test
+  void reportsEachMinuteByItsScheduledPayments() {
+    finishPayment(offerPayment(0, 1_000, true), Status.FINAL, 1_002);
+    finishPayment(offerPayment(0, 59_900, true), Status.FINAL, 60_400);
+    finishPayment(offerPayment(0, 60_000, true), Status.FINAL, 60_007);
+
+    List<BenchReport.Minute> minutes =
+        recorder.tally.computeMinutes(90, List.of(Map.of("zone", 700L), Map.of("zone", 800L)));
+
+    assertThat(minutes).extracting(it -> it.rssMib().get("zone")).containsExactly(700L, 800L);
+    assertThat(minutes.get(0).latencyMs().p99()).isCloseTo(500, withinPercentage(1));
+    assertThat(minutes.get(1).latencyMs().p99()).isCloseTo(7, withinPercentage(1));
   }
 
   private Payment offerPayment(int sender, long offsetMillis, boolean funded) {
