@@ -100,5 +100,6 @@ After each 127 pages comes a directory of their first records. The same 2.3 mill
 - **A wrong guess:** decoding a whole chunk for each lookup would not matter. It was a sixth of a page's time. A lookup now stops at its record, and a ceiling that equals its floor is searched once.
 - A merge took 260 ns a record in a profile on separate machines, a third of it in the heap of cursors and a quarter in varints. A sorted array and varints without a loop replaced them, and were not timed alone.
 - A file is synced every 512 KiB instead of 2 MiB, since the block log's next sync waits for it.
+- A damaged directory made its 127 leaves unreadable, where a damaged page had cost only itself. It is now derived from the leaves until the run is rebuilt, and `ArchiveFaultTest` damages each kind of page.
 
 Runs of earlier releases are read as they are, until a merge replaces them.

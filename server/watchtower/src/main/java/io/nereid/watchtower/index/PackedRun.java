@@ -1,5 +1,6 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.protocol.codec.Decoder;
 
 /**
@@ -77,7 +78,7 @@ final class PackedRun extends LocalRun {
   @Override
   RecordArray readPage(long leafIndex) {
     if (leafCount > 1 && leafIndex % DIRECTORY_RECORDS == 0) {
-      var _ = readDirectory(leafIndex / DIRECTORY_RECORDS);
+      var _ = readStoredDirectory(leafIndex / DIRECTORY_RECORDS);
     }
     byte[] leaf = readLeaf(leafIndex);
     RecordArray records = new RecordArray(20 * LEAF_CHUNKS);
@@ -87,10 +88,29 @@ final class PackedRun extends LocalRun {
     return records;
   }
 
+  /** A damaged directory is derived from its leaves, so that they answer until the rebuild. */
   @Override
   RecordArray readDirectory(long directoryIndex) {
-    int count = (int) Math.min(DIRECTORY_RECORDS, leafCount - directoryIndex * DIRECTORY_RECORDS);
+    try {
+      return readStoredDirectory(directoryIndex);
+    } catch (CorruptDataException e) {
+      RecordArray directory = new RecordArray(DIRECTORY_RECORDS);
+      for (int index = 0; index < countLeaves(directoryIndex); index++) {
+        RecordDeltas.decode(
+            openChunk(readLeaf(directoryIndex * DIRECTORY_RECORDS + index), 0), directory);
+        directory.truncate(index + 1);
+      }
+      return directory;
+    }
+  }
+
+  private RecordArray readStoredDirectory(long directoryIndex) {
+    int count = countLeaves(directoryIndex);
     return RecordArray.readFrom(readFilePage(directoryIndex * GROUP_PAGES + count), count);
+  }
+
+  private int countLeaves(long directoryIndex) {
+    return (int) Math.min(DIRECTORY_RECORDS, leafCount - directoryIndex * DIRECTORY_RECORDS);
   }
 
   private int countChunks(long leafIndex) {

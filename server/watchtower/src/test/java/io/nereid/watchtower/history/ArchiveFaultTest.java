@@ -528,20 +528,21 @@ class ArchiveFaultTest {
         .hasSize((int) getMetric("index_runs"));
   }
 
-  @Test
-  void intactPagesOfADamagedRunStillAnswerForTheZoneOfALostPack() {
+  /** A run's last page is a directory, and the one before it a leaf. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4_097})
+  void intactPagesOfADamagedRunStillAnswerForTheZoneOfALostPack(int distanceFromEnd) {
     localIndexBytes = 1 << 30;
     loseAPack();
     SimulatedDrive drive = host.getDrive();
     host.crash();
-    // The last leaf of each run, which its directory follows.
     drive
         .copyImage()
         .files()
         .forEach(
             (path, content) -> {
               if (path.endsWith(".run") && content.size() > 4_096) {
-                drive.corruptByte(path, content.size() - 4_097);
+                drive.corruptByte(path, content.size() - distanceFromEnd);
               }
             });
     host.start();
