@@ -79,6 +79,35 @@ class IdleCheckpointTest {
     assertThat(getMetric("restored_blocks_total", "zone", "0")).isZero();
   }
 
+  /** The third watchtower is down, so each release needs this one's sync. */
+  @ParameterizedTest
+  @ValueSource(ints = {8 << 10, 1 << 20})
+  void acknowledgedCheckpointsSurviveTornWrites(int segmentBytes) {
+    fixture.options = new StoreOptions(48, 64 << 10, 96 << 10, segmentBytes, 1_000, 64 << 10);
+    fixture.watchtowers.forEach(Host::restart);
+    for (int round = 0; round < 30; round++) {
+      fixture.waitUntilConverged(leader.zone);
+      fixture.watchtowers.getLast().crash();
+      signCheckpoints(2);
+      appendCheckpoint();
+      appendCheckpoint();
+      fixture.simulation.runFor(
+          Duration.ofNanos(fixture.simulation.getRandom().nextInt(3_000_000)));
+      getHost().losePower();
+      long releasedHeight = leader.releasedHeight;
+      fixture.simulation.getNetwork().isolate(getHost());
+      getHost().start();
+      fixture.simulation.runFor(Duration.ofMillis(100));
+
+      assertThat(fixture.getStatus(0).stored().height()).isGreaterThanOrEqualTo(releasedHeight);
+      fixture.simulation.getNetwork().heal();
+      fixture.watchtowers.getLast().start();
+    }
+    fixture.waitUntilConverged(leader.zone);
+    fixture.watchtowers.subList(1, 3).forEach(Host::crash);
+    assertCheckpointsAreRead();
+  }
+
   private StoreFixture.Leader startZone() {
     ScriptedZone zone = fixture.zones.getFirst();
     zone.paysOtherZones = false;
@@ -94,13 +123,17 @@ class IdleCheckpointTest {
 
   private void signCheckpoints(int count) {
     for (int i = 0; i < count; i++) {
+      appendCheckpoint();
+      fixture.waitUntilConverged(leader.zone);
+    }
+  }
+
+  private void appendCheckpoint() {
       ProvenBlock block = leader.zone.signCheckpoint(expected.size() + 1);
       expected.add(
           new CheckpointEvidence(
               block.getBlock().signedHeader(), (Entry.Checkpoint) block.getEntry(0)));
       leader.releaser.append(block.getBlock());
-      fixture.waitUntilConverged(leader.zone);
-    }
   }
 
   private void assertCheckpointsAreRead() {

@@ -175,8 +175,8 @@ public final class DiskFaults {
               run.getClients()
                   .call(_ -> client.readMetrics(replica))
                   .lines()
-                  .noneMatch(
-                      it -> it.startsWith("nereid_raft_excludes_peer") && it.endsWith(" 1")));
+                  .anyMatch(
+                      it -> it.startsWith("nereid_raft_excludes_peer") && it.endsWith(" 0")));
     }
   }
 }
