@@ -81,9 +81,10 @@ public record KeyRegistry(Hash networkId, List<List<ZoneKey>> zones, List<ZoneSt
       throw new VerificationException(
           "zone " + header.zone() + " has no registered key of generation " + generation);
     }
-    boolean superseded =
-        keys.subList(generation + 1, keys.size()).stream()
-            .anyMatch(later -> header.height() > later.cutHeight());
+    boolean superseded = false;
+    for (int later = generation + 1; later < keys.size() && !superseded; later++) {
+      superseded = header.height() > keys.get(later).cutHeight();
+    }
     if (superseded || header.height() <= keys.get(generation).cutHeight()) {
       throw new VerificationException(
           "generation "

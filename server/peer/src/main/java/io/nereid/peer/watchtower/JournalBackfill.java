@@ -26,7 +26,7 @@ public final class JournalBackfill {
 
   private static final Duration IDLE_INTERVAL = Duration.ofMillis(100);
 
-  /** Limits the reads of the watchtowers. An answer may be small, as at the end of a segment. */
+  /** Limits the reads of the watchtowers. */
   private static final long MAX_BYTES_PER_SECOND = 20 << 20;
 
   /** The most that one answer holds. */
@@ -126,8 +126,9 @@ public final class JournalBackfill {
         cursor.startRange(cursor.getFirstHeight() - 1);
         loop.execute(this::copyNext);
       } else {
+        long startNanos = loop.nanoTime();
         cursor.watchtowers.queryEncodedBlocks(
-            cursor.zone, cursor.nextHeight, blocks -> receiveBlocks(cursor, blocks));
+            cursor.zone, cursor.nextHeight, blocks -> receiveBlocks(cursor, blocks, startNanos));
       }
       return;
     }
@@ -144,7 +145,7 @@ public final class JournalBackfill {
         });
   }
 
-  private void receiveBlocks(ZoneCursor cursor, @Nullable List<Bytes> blocks) {
+  private void receiveBlocks(ZoneCursor cursor, @Nullable List<Bytes> blocks, long startNanos) {
     if (blocks == null || blocks.isEmpty()) {
       retryLater(cursor);
       return;
@@ -160,8 +161,13 @@ public final class JournalBackfill {
       cursor.startRange(cursor.getFirstHeight() - 1);
     }
     long readBytes = blocks.stream().mapToLong(Bytes::size).sum();
-    Duration pause = Duration.ofSeconds(readBytes).dividedBy(MAX_BYTES_PER_SECOND);
-    journal.appendBackfill(payloads, () -> loop.schedule(pause, this::copyNext));
+    long endNanos =
+        startNanos + Duration.ofSeconds(readBytes).dividedBy(MAX_BYTES_PER_SECOND).toNanos();
+    journal.appendBackfill(
+        payloads,
+        () ->
+            loop.schedule(
+                Duration.ofNanos(Math.max(0, endNanos - loop.nanoTime())), this::copyNext));
   }
 
   private void retryLater(ZoneCursor cursor) {

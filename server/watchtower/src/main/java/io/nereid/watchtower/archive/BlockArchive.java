@@ -1,5 +1,6 @@
 package io.nereid.watchtower.archive;
 
+import java.util.ArrayList;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.MalformedException;
@@ -59,8 +60,28 @@ public final class BlockArchive {
    * @throws ArchiveUnavailableException if that is unknown
    */
   public @Nullable ProvenBlock findBlock(int zone, long height) {
-    List<ProvenBlock> blocks = findBlocks(zone, height, true);
+    List<ProvenBlock> blocks = findBlocks(zone, height, 1, true);
     return blocks.isEmpty() ? null : blocks.getFirst();
+  }
+
+  /** Returns the block if its chunk is decoded in memory. It never reads the store. */
+  public @Nullable ProvenBlock findCachedBlock(int zone, long height) {
+    KeyRegistry keys = registry;
+    List<Pack> packs = listings.findValue(formatDirectory(zone, height));
+    if (keys == null || packs == null) {
+      return null;
+    }
+    for (Pack pack : packs) {
+      Pack.Table table = pack.containsHeight(height) ? tables.findValue(pack) : null;
+      Pack.Chunk chunk = table == null ? null : table.findChunk(height);
+      List<ProvenBlock> blocks = chunk == null ? null : chunks.findValue(new ChunkKey(pack, chunk));
+      List<ProvenBlock> valid =
+          blocks == null ? List.of() : selectValid(blocks, zone, height, 1, keys);
+      if (!valid.isEmpty()) {
+        return valid.getFirst();
+      }
+    }
+    return null;
   }
 
   /** Returns whether the name of any object covers the block. */
@@ -78,7 +99,7 @@ public final class BlockArchive {
     for (int index = 0; index < blocks.size(); ) {
       List<EncodedBlock> remaining = blocks.subList(index, blocks.size());
       BlockHeader first = remaining.getFirst().block().header();
-      int equalCount = countEqual(findBlocks(first.zone(), first.height(), false), remaining);
+      int equalCount = countEqual(findBlocks(first.zone(), first.height(), remaining.size(), false), remaining);
       if (equalCount > 0) {
         index += equalCount;
       } else if (index < writtenCount) {
@@ -116,15 +137,15 @@ public final class BlockArchive {
     return blocks.size();
   }
 
-  /** Returns consecutive valid blocks from {@code height}, or none if no copy exists. */
-  private List<ProvenBlock> findBlocks(int zone, long height, boolean usesCache) {
+  /** Returns up to {@code limit} valid blocks from {@code height} on, or none if no copy exists. */
+  private List<ProvenBlock> findBlocks(int zone, long height, int limit, boolean usesCache) {
     String directory = formatDirectory(zone, height);
-    List<ProvenBlock> blocks = readFirstValid(loadPacks(directory), zone, height, usesCache);
+    List<ProvenBlock> blocks = readFirstValid(loadPacks(directory), zone, height, limit, usesCache);
     if (!blocks.isEmpty()) {
       return blocks;
     }
     listings.removeValue(directory);
-    return readFirstValid(loadPacks(directory), zone, height, usesCache);
+    return readFirstValid(loadPacks(directory), zone, height, limit, usesCache);
   }
 
   private List<Pack> loadPacks(String directory) {
@@ -138,7 +159,7 @@ public final class BlockArchive {
   }
 
   private List<ProvenBlock> readFirstValid(
-      List<Pack> packs, int zone, long height, boolean usesCache) {
+      List<Pack> packs, int zone, long height, int limit, boolean usesCache) {
     KeyRegistry keys = registry;
     if (keys == null) {
       throw new ArchiveUnavailableException(
@@ -146,15 +167,10 @@ public final class BlockArchive {
     }
     for (Pack pack : packs) {
       try {
-        List<ProvenBlock> blocks =
-            pack.containsHeight(height) ? readChunk(pack, height, keys, usesCache) : List.of();
-        // A cut may have voided the end of the chunk since it was written or cached.
         List<ProvenBlock> valid =
-            blocks.stream()
-                .dropWhile(block -> block.getHeader().height() != height)
-                .takeWhile(
-                    block -> block.getHeader().zone() == zone && isValid(block.getHeader(), keys))
-                .toList();
+            pack.containsHeight(height)
+                ? selectValid(readChunk(pack, height, keys, usesCache), zone, height, limit, keys)
+                : List.of();
         if (!valid.isEmpty()) {
           return valid;
         }
@@ -170,15 +186,33 @@ public final class BlockArchive {
         usesCache
             ? tables.loadValue(pack, () -> pack.readTable(store), _ -> 1)
             : pack.readTable(store);
-    for (Pack.Chunk chunk : table.chunks()) {
-      if (height <= chunk.lastHeight()) {
-        Supplier<List<ProvenBlock>> loader = () -> verifyChain(pack.readChunk(store, chunk), keys);
-        return usesCache
-            ? chunks.loadValue(new ChunkKey(pack, chunk), loader, BlockArchive::estimateHeapBytes)
-            : loader.get();
-      }
+    Pack.Chunk chunk = table.findChunk(height);
+    if (chunk == null) {
+      return List.of();
     }
-    return List.of();
+    Supplier<List<ProvenBlock>> loader = () -> verifyChain(pack.readChunk(store, chunk), keys);
+    return usesCache
+        ? chunks.loadValue(new ChunkKey(pack, chunk), loader, BlockArchive::estimateHeapBytes)
+        : loader.get();
+  }
+
+  /** A cut may have voided the end of {@code chunk} since it was written or cached. */
+  private static List<ProvenBlock> selectValid(
+      List<ProvenBlock> chunk, int zone, long height, int limit, KeyRegistry keys) {
+    long firstIndex = chunk.isEmpty() ? -1 : height - chunk.getFirst().getHeader().height();
+    List<ProvenBlock> valid = new ArrayList<>();
+    for (long index = firstIndex;
+        index >= 0 && index < chunk.size() && valid.size() < limit;
+        index++) {
+      BlockHeader header = chunk.get((int) index).getHeader();
+      if (header.zone() != zone
+          || header.height() != height + valid.size()
+          || !isValid(header, keys)) {
+        break;
+      }
+      valid.add(chunk.get((int) index));
+    }
+    return valid;
   }
 
   /**

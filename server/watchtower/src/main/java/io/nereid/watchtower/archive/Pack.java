@@ -1,5 +1,6 @@
 package io.nereid.watchtower.archive;
 
+import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Encoder;
@@ -34,7 +35,11 @@ record Pack(String directory, long firstHeight, long lastHeight, int tableBytes,
   private static final int CHUNK_BYTES = 256 << 10;
 
   /** The chunks in the order of their heights. */
-  record Table(List<Chunk> chunks) {}
+  record Table(List<Chunk> chunks) {
+    @Nullable Chunk findChunk(long height) {
+      return chunks.stream().filter(chunk -> height <= chunk.lastHeight).findFirst().orElse(null);
+    }
+  }
 
   /** A byte range, counted from the table's end, that can be decoded by itself. */
   record Chunk(long lastHeight, int offset, int byteCount, Hash digest) {

@@ -100,7 +100,8 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   /** Returns all of block {@code height}, which the index names. */
   ProvenBlock readBlock(long height) {
     BlockKey key = new BlockKey(zone, height);
-    ProvenBlock block = cache.findValue(key);
+    ProvenBlock block = findCachedArchivedBlock(height);
+    block = block == null ? cache.findValue(key) : block;
     if (block == null) {
       byte[] payload =
           isArchived(height)
@@ -292,12 +293,27 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
 
   private byte[] readPayload(IndexEntry entry) {
     long height = entry.sequence();
-    byte[] payload = isArchived(height) ? null : findOriginal(entry);
-    payload = payload == null ? findReplacement(height) : payload;
-    if (payload == null) {
-      payload = EncodedBlock.encode(readArchivedBlock(height).getBlock()).payload().array();
+    ProvenBlock block = findCachedArchivedBlock(height);
+    if (block == null) {
+      byte[] payload = isArchived(height) ? null : findOriginal(entry);
+      payload = payload == null ? findReplacement(height) : payload;
+      if (payload != null) {
+        return payload;
+      }
+      block = readArchivedBlock(height);
     }
-    return payload;
+    return EncodedBlock.encode(block.getBlock()).payload().array();
+  }
+
+  /**
+   * A scan finds most blocks here, and so skips the search for a local copy, which reads a page of
+   * every index run.
+   */
+  @Nullable ProvenBlock findCachedArchivedBlock(long height) {
+    ProvenBlock block =
+        isArchived(height) ? store.getArchive().findCachedBlock(zone, height) : null;
+    readBytes += block == null ? 0 : estimateBytes(block);
+    return block;
   }
 
   private byte @Nullable [] findOriginal(IndexEntry entry) {
@@ -323,8 +339,12 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
     if (block == null) {
       throw new CorruptBlockException(zone, height);
     }
-    readBytes += (block.getHeader().entryCount() + 1L) * TYPICAL_ENTRY_BYTES;
+    readBytes += estimateBytes(block);
     return block;
+  }
+
+  private static long estimateBytes(ProvenBlock block) {
+    return (block.getHeader().entryCount() + 1L) * TYPICAL_ENTRY_BYTES;
   }
 
   long getArchivedHeight() {
