@@ -37,8 +37,23 @@ The hash windows, the memory table and the duties' tables were primitive arrays 
 
 The simulation runs both parts on one loop, and delays the feed by up to 1 s as a fault. 300 seeds had 182 such delays and no failure.
 
-**Priority.** History's threads have a nice value of 4, so the acceptor gets 2.4 times the share of each. A probe of wake-up delays beside six spinning processes on four cores could not tell
-equal priority (p99 4.0 and 6.1 ms), nice 4 (3.0, 6.0), nice 10 (2.9, 3.3), `SCHED_IDLE` (3.8, 4.6) and a 200 µs slice (4.8, 5.4) apart, at a load average of 155. So the gain is not measured.
+**Priority.** History's threads first had a nice value of 4, so the acceptor got 2.4 times the share of each. A probe of wake-up delays beside six spinning processes on four cores could not tell
+equal priority (p99 4.0 and 6.1 ms), nice 4 (3.0, 6.0), nice 10 (2.9, 3.3), `SCHED_IDLE` (3.8, 4.6) and a 200 µs slice (4.8, 5.4) apart, at a load average of 155.
+
+On separate machines, one run then switched the threads' scheduling every 1.3 s, eight times for each row. The columns are the three watchtowers:
+
+| Scheduling | From a block's arrival to its sync, mean ms | The acceptor's threads wait for a core, cores |
+| --- | --- | --- |
+| **Equal** | 2.50; 2.62; 1.37 | 0.062; 0.065; 0.026 |
+| History at nice 4 | 2.27; 2.82; 1.34 | 0.046; 0.061; 0.021 |
+| History with `SCHED_BATCH` | 2.31; 2.45; 1.32 | 0.061; 0.060; 0.023 |
+| History with `SCHED_IDLE` | 2.38; 2.11; 1.36 | 0.029; 0.028; 0.009 |
+| The acceptor with a slice of 100 µs | 2.55; 3.22; 1.61 | 0.048; 0.067; 0.023 |
+
+So history delays a release by about 0.2 ms, which only `SCHED_IDLE` removes. At full size that time followed the host's stolen time instead: 1.6 to 3.7 ms with up to 0.15 cores stolen, and 17 to 20 ms with over 1.3.
+
+**A lower priority is harmful on a saturated machine, and was removed.** History must do its share for every block, so starving it only builds a backlog of 32 MiB, which it then indexes in one task without polling its sockets.
+In `chaos overload` it left connections and audits unanswered for 30 s, and a watchtower with 100 MB of live data took 1.8 GiB. With equal priority [the scenario passed](bug-overload-outlasts-its-cause.md).
 
 ## CPU for each payment
 

@@ -194,7 +194,6 @@ final class HostedNode {
    *
    * @return null unless this node is a watchtower
    */
-  @SuppressWarnings("ThreadPriorityCheck") // It changes latency only, and JvmOptions enables it.
   private @Nullable AcceptorEnvironment openReleaseLane(int workerCount) {
     NodeId.Role role = network.getLocalNode().role();
     if (role == NodeId.Role.ZONE) {
@@ -204,9 +203,6 @@ final class HostedNode {
       return null;
     }
     NettyEventLoop acceptorLoop = NettyEventLoop.start("acceptor", workerCount, NodeProcess::halt);
-    // History's pools inherit this priority, so on a saturated machine they all yield to the
-    // acceptor.
-    loop.execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
     return new AcceptorEnvironment(acceptorLoop, network.openLane(acceptorLoop), loop);
   }
 
