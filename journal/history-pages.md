@@ -9,9 +9,9 @@ zone's leader. Under overload, the watchtowers dropped 16,500 reads a second of 
 
 | Target | Result |
 | --- | --- |
-| A page of ten states takes 150 µs of a watchtower | **Missed.** Reading and encoding it takes 176 to 233 µs instead of 537 to 599. With the token and the network it is about 390 |
-| 50 states take 256 KB from a cold disk | **Missed.** 2.3 MB instead of 5.7 |
-| The system writes 7 KB a payment | The outlines add 0.5 KB |
+| A page of ten states takes 150 µs of a watchtower | Reading and encoding it takes 83 µs from the [state cache](#the-state-cache), and 139 to 158 from the log, instead of 537 to 599. **Missed** with the token and the network, which add over 100 |
+| 50 states take 256 KB from a cold disk | 254 KB from the state cache. **Missed** for states from the log, at 0.75 MB instead of 5.7 |
+| The system writes 7 KB a payment | The outlines add 0.5 KB, and the state cache 0.9 |
 | A flood of cold reads leaves payments at 90% of capacity, within twice their p99 | At 2,000 a second all were final, but the p99 rose 3 to 5 times on shared cores. Not measured at capacity |
 
 All figures are from 8 cores of a 32-core AMD EPYC VM whose load average was 15 to 130, unless they say full size. Counts are exact, and CPU times vary by a factor of two.
@@ -67,7 +67,28 @@ The [packed log and index](block-log.md) changed the trade-off. The same benchma
 
 So a warm page costs what it did, and a cold one a third. **Both targets are still missed.** A third of a warm page is its read calls, and the rest is flat.
 A state and its confirmation are in two blocks, and each takes about two pages of 4 KiB. 256 KB allow 1.25 pages a state, which only a second copy reaches: the finished records above, for 0.8 to 0.9 KB a payment before packing.
-Clustering in the background writes that copy too, and reads the cold log to build it. The watchtowers still write more than their 4 KB, so there is no such copy.
+Clustering in the background writes that copy too, and reads the cold log to build it.
+
+### The state cache
+
+At full size the pages' cost [grew with the history](watchtower-cost.md#growth-with-the-history), so the records in time order were built after all, with three changes to the prototype:
+
+| Decision | Reason |
+| --- | --- |
+| Each record points to its channel's previous one, and a table in memory to the newest | No index lookup, so the number of index files does not matter, and no ninth index record |
+| It is a cache: any record may be missing, and a restart deletes it | No migration, repair, trimming or backup. Keeping it would need the table on the disk, for an event as rare as an upgrade |
+| Only the zone's first watchtower writes it, and only after a page was asked for | One copy instead of three, and none for batching clients |
+
+One run of the same benchmark, on cores that tests and a fault scenario shared:
+
+| Layout | Warm page of 10: µs in the last three passes; read calls | Cold page of 50: disk; CPU; elapsed | For each payment |
+| --- | --- | --- | --- |
+| Outlines | 139, 154, 158; 38 | 751 KB; 3.6 ms; 9 ms | |
+| **State cache** | 83, 82, 83; 10 | 254 KB; 1.8 ms; 36 ms | 919 bytes; 8.8 µs |
+
+The elapsed times were taken minutes apart on a disk that other jobs used, and the longer one is not explained. 254 KB leaves no margin: a record of 919 bytes lies in 1.22 pages. Keeping each within one page would
+read 205 KB, and write about 11% more. On [separate machines](watchtower-cost.md#growth-with-the-history), filling the cache costs about what it saves at two states a page, by estimate from the profile.
+Over half of that cost is the compact encoding, without which the cold target would be missed.
 
 ## From the watchtower to the gateway
 
@@ -99,7 +120,7 @@ refused page. All nodes and both generators shared the 8 cores and one disk.
 
 The first guess was the disk, but a warm flood was as bad. The second was that the read threads kept the acceptor from the cores, so history was limited to half of them by its CPU time.
 With the watchtowers on three cores of their own, the release's p99 in a flood was then 19, 13 and 12 ms, against 13, 26 and 96 without the limit, and 8 to 56 without any flood. The run with 96 had a commit p99 of 87,
-which no watchtower affects. Noise thus hid any gain, and history's threads already have a lower priority, so the limit was dropped. Most of the added latency was outside the commit and the release. The test needs separate machines, and a disk with limited operations a second,
+which no watchtower affects. Noise thus hid any gain, so the limit was dropped. Most of the added latency was outside the commit and the release. The test needs separate machines, and a disk with limited operations a second,
 since nothing yet slows history when it delays the acceptor's syncs.
 
 ## The compact encoding

@@ -13,3 +13,33 @@ Below are single runs of `StoreBenchmark` (48 zones, 9,600 blocks/s, no sockets)
 | `BooksHasher`, a larger cache of index probes, one flush of totals at a time | Not measured afterwards. Hashing the books was 15% of the event loop, and probes 20% of a read | yes |
 
 The leaders' release journal is off the payment's path, and stores 1.4 KB a payment.
+
+## Growth with the history
+
+The question for separate machines: which part of a page, and of the index, grows with the history? The full-size runs have a profile only of a new network.
+
+At full size the watchtowers took 283, 335 and 390 µs a payment in three runs on one network. The machines' samples, read by a model, show three causes:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Pages get longer as shoppers pay, and each state takes four reads of the log and lookups in every index file | History's blocking threads took 0.11 to 0.14 cores for each MB/s of pages in all three runs. Disk reads rose from 1 to up to 27 MB/s | The [state cache](history-pages.md#the-state-cache) |
+| One watchtower of each triple was first for all its zones. The first was the zone's number modulo 3, and so is the triple | In the first run, watchtowers 0, 4 and 8 sent 2.5 to 3.3 MB/s, and the others 0.4 to 2.0 | A triple's zones take its watchtowers in turn |
+| Merges of a third level start after 11 minutes | Writes rose from 18 to 25 MB/s on three machines | None. By estimate a level costs 6 µs a payment, and there are at most four |
+
+The watchtower that reached 4 GiB was one of those three, and its history left connections unanswered for 30 s. `chaos overload` showed the same, [because of history's priority](acceptor.md#two-loops). That this was also the cause at full size is inferred.
+
+One slow answer made a gateway avoid a watchtower for 5 s, which would send much of the load past the cache. After eight timely answers it is now 250 ms. Its gain was not measured alone.
+
+Three runs on one cluster of a third of the full size had 120,000 shoppers, so that a page held about six states after two minutes. The histories fitted in memory, and had few index files.
+
+| Build | Watchtowers, µs a payment | History's loop; its blocking threads; the acceptor's loop, cores of all three | Written, KB a payment | Payments' p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| Before | 303 | 0.55; 0.87; 0.76 | 5.1 | 71; 377 |
+| State cache, equal priority | 280 | 0.61; 0.46; 0.66 | 6.0 | 63; 203 |
+| The same, and history polls at most every 2 ms | 305 | 0.71; 0.54; 0.84 | 6.4 | 42; 178 |
+
+The acceptor's code was the same in all three, so its column shows how much the hosts and the block sizes varied. Relative to it, history took 1.87, 1.62 and 1.49. The third run was twice as long, and had the priority experiment in its second half.
+Spacing the polls showed no gain beyond that noise and delays every read, so it was not kept.
+
+**The target of 120 µs is missed.** The acceptor and its syncs alone take 110 to 140 µs, in a [flat profile](acceptor.md#cpu-on-separate-machines). A page's token takes 9 µs a payment, or 3%. A MAC from the leader would save that, but needs a key
+between each leader and its watchtowers and a new field in three messages, so it was not built.

@@ -78,6 +78,48 @@ class GatewayPagesTest extends GatewayFixture {
   }
 
   @Test
+  void cachedStatesEqualTheLeaders() {
+    readStates();
+    payInOneBatch(merchant, 10);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    // The first states precede the cache, and the second page has none of them.
+    for (Map<String, String> query : List.of(Map.<String, String>of(), Map.of("from", "6"))) {
+      assertThat(shopper.readAt(GATEWAY, "/states", query).body())
+          .isEqualTo(shopper.read("/states", query).body());
+    }
+    assertThat(
+            watchtowers.stream()
+                .map(it -> it.getMetrics().getValue("nereid_watchtower_cached_states_read_total")))
+        .containsExactly(20L, 0L, 0L);
+  }
+
+  @Test
+  void reliableWatchtowerIsAvoidedOnlyBriefly() {
+    Host first = watchtowers.getFirst();
+    for (int count = 0; count < 10; count++) {
+      readStates();
+    }
+    first.pause();
+    readStates();
+    first.resume();
+    simulation.runFor(Duration.ofMillis(300));
+    List<NodeId> destinations = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addMessageObserver(
+            it -> findPageRequest(it).ifPresent(_ -> destinations.add(it.destination())));
+
+    first.pause();
+    readStates();
+    simulation.runFor(Duration.ofSeconds(1));
+    readStates();
+
+    NodeId second = watchtowers.get(1).getNodeId();
+    assertThat(destinations).containsExactly(first.getNodeId(), second, second);
+  }
+
+  @Test
   void everyNodeServesTheCompactEncoding() {
     StatePage states = readStates();
     CreditPage credits = merchant.read("/credits", Map.of()).decodeJson(CreditPage.class);

@@ -70,7 +70,7 @@ public final class PageReader {
   public PageReader(Environment environment, Topology topology) {
     this.loop = environment.loop();
     this.topology = topology;
-    this.dispatcher = new QueryDispatcher(loop, environment.network());
+    this.dispatcher = new QueryDispatcher(loop, environment.network(), topology);
     for (Result result : Result.values()) {
       environment
           .metrics()

@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,19 +52,38 @@ final class QueryDispatcher {
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(5);
 
+  /** A failure after this many timely answers is probably a passing delay. */
+  private static final int MIN_RELIABLE_ANSWERS = 8;
+
+  private static final Duration BRIEF_SUSPICION_PERIOD = Duration.ofMillis(250);
+
+  /** The recent attempts at one watchtower. */
+  private static final class Reliability {
+    /** When it last refused an attempt or missed its timeout. */
+    long failureNanos;
+
+    long suspicionNanos;
+    int answerCount;
+  }
+
   private final EventLoop loop;
   private final Network network;
   private final Map<Long, Call<?>> calls = new HashMap<>();
 
   private final RetryBudget retryBudget;
 
-  /** When each watchtower last refused an attempt or missed its timeout. */
-  private final Map<NodeId, Long> failureNanos = new HashMap<>();
-
+  private final IntUnaryOperator firstIndexOfZone;
+  private final Map<Integer, Integer> firstIndices = new HashMap<>();
+  private final Map<NodeId, Reliability> reliabilities = new HashMap<>();
   private final Map<NodeId, Long> responseNanos = new HashMap<>();
   private long nextRequestId;
 
-  QueryDispatcher(EventLoop loop, Network network) {
+  QueryDispatcher(EventLoop loop, Network network, Topology topology) {
+    this(loop, network, zone -> ReadOrder.computeFirstIndex(topology, zone));
+  }
+
+  QueryDispatcher(EventLoop loop, Network network, IntUnaryOperator firstIndexOfZone) {
+    this.firstIndexOfZone = firstIndexOfZone;
     this.loop = loop;
     this.network = network;
     this.retryBudget = new RetryBudget(loop.nanoTime());
@@ -133,8 +154,32 @@ final class QueryDispatcher {
   }
 
   private boolean isSuspected(NodeId watchtower) {
-    Long nanos = failureNanos.get(watchtower);
-    return nanos != null && loop.nanoTime() - nanos < SUSPICION_PERIOD.toNanos();
+    Reliability reliability = getReliability(watchtower);
+    return reliability.suspicionNanos > 0
+        && loop.nanoTime() - reliability.failureNanos < reliability.suspicionNanos;
+  }
+
+  /** The attempts that one delay hits together count as one failure. */
+  private void recordFailure(NodeId watchtower) {
+    Reliability reliability = getReliability(watchtower);
+    if (reliability.suspicionNanos != BRIEF_SUSPICION_PERIOD.toNanos()
+        || !isSuspected(watchtower)) {
+      boolean wasReliable = reliability.answerCount >= MIN_RELIABLE_ANSWERS;
+      reliability.failureNanos = loop.nanoTime();
+      reliability.suspicionNanos =
+          (wasReliable ? BRIEF_SUSPICION_PERIOD : SUSPICION_PERIOD).toNanos();
+    }
+    reliability.answerCount = 0;
+  }
+
+  private void recordAnswer(NodeId watchtower) {
+    Reliability reliability = getReliability(watchtower);
+    reliability.suspicionNanos = 0;
+    reliability.answerCount = Math.min(reliability.answerCount + 1, MIN_RELIABLE_ANSWERS);
+  }
+
+  private Reliability getReliability(NodeId watchtower) {
+    return reliabilities.computeIfAbsent(watchtower, _ -> new Reliability());
   }
 
   /** One query. A late answer to an earlier attempt still completes it. */
@@ -178,14 +223,14 @@ final class QueryDispatcher {
     }
 
     void startRound() {
-      // A zone's queries start at the same watchtower, whose page cache is then warm.
+      int firstIndex = firstIndices.computeIfAbsent(request.zone(), firstIndexOfZone::applyAsInt);
       List<NodeId> suspects = new ArrayList<>();
       for (int i = 0; i < watchtowers.size(); i++) {
-        NodeId watchtower = watchtowers.get((request.zone() + i) % watchtowers.size());
+        NodeId watchtower = watchtowers.get((firstIndex + i) % watchtowers.size());
         (isSuspected(watchtower) ? suspects : untried).add(watchtower);
       }
       // After a partition all are suspected, and a fixed order could repeat the lost one.
-      suspects.sort(Comparator.comparingLong(it -> failureNanos.getOrDefault(it, 0L)));
+      suspects.sort(Comparator.comparingLong(it -> getReliability(it).failureNanos));
       untried.addAll(suspects);
       untried.remove(firstSender);
       startAttempt();
@@ -233,7 +278,7 @@ final class QueryDispatcher {
         deadlineNanos += MAX_FAILOVER_DELAY.toNanos();
         setTimer(MAX_FAILOVER_DELAY.toNanos(), () -> expireAttempt(watchtower, startNanos));
       } else {
-        failureNanos.put(watchtower, loop.nanoTime());
+        recordFailure(watchtower);
         startAttempt();
       }
     }
@@ -271,13 +316,13 @@ final class QueryDispatcher {
       boolean isNewestAttempt = !awaited.isEmpty() && awaited.getLast().equals(sender);
       awaited.remove(sender);
       if (answer.isEmpty()) {
-        failureNanos.put(sender, loop.nanoTime());
+        recordFailure(sender);
       } else if (answer.get() instanceof List<?> list && list.isEmpty()) {
         emptyAnswer = answer.get();
       } else {
         // A late answer ends no suspicion, or a watchtower that is mostly paused would stay first.
         if (isNewestAttempt) {
-          failureNanos.remove(sender);
+          recordAnswer(sender);
         }
         if (!needsTwoSenders.test(answer.get())
             || (firstSender != null && !firstSender.equals(sender))) {

@@ -55,7 +55,7 @@ public final class WatchtowerClient {
     this.journal = journal;
     this.environment = environment;
     this.topology = topology;
-    this.dispatcher = new QueryDispatcher(environment.loop(), environment.network());
+    this.dispatcher = new QueryDispatcher(environment.loop(), environment.network(), topology);
     environment
         .network()
         .subscribe(

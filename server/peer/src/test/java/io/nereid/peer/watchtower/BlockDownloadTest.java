@@ -39,7 +39,8 @@ class BlockDownloadTest {
     replica =
         simulation.addNode(
             Topologies.createNode(NodeId.ofReplica(0, 0)),
-            env -> dispatcher = new QueryDispatcher(env.loop(), wrapNetwork(env.network())));
+            env ->
+                dispatcher = new QueryDispatcher(env.loop(), wrapNetwork(env.network()), _ -> 0));
     simulation.runFor(Duration.ofSeconds(1));
   }
 

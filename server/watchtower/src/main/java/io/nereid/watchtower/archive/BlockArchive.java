@@ -1,6 +1,5 @@
 package io.nereid.watchtower.archive;
 
-import java.util.ArrayList;
 import io.nereid.protocol.block.BlockHeader;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.MalformedException;
@@ -9,6 +8,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.disk.CorruptDataException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -99,7 +99,8 @@ public final class BlockArchive {
     for (int index = 0; index < blocks.size(); ) {
       List<EncodedBlock> remaining = blocks.subList(index, blocks.size());
       BlockHeader first = remaining.getFirst().block().header();
-      int equalCount = countEqual(findBlocks(first.zone(), first.height(), remaining.size(), false), remaining);
+      int equalCount =
+          countEqual(findBlocks(first.zone(), first.height(), remaining.size(), false), remaining);
       if (equalCount > 0) {
         index += equalCount;
       } else if (index < writtenCount) {

@@ -1,6 +1,5 @@
 package io.nereid.watchtower.archive;
 
-import org.jspecify.annotations.Nullable;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Encoder;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One object of the archive: consecutive blocks of one zone, as a table and then its chunks. The

@@ -37,6 +37,10 @@ final class StoreMetrics {
         indexBytes, indexHelp, () -> store.getIndex().countBytes(false), "tier", "local");
     metrics.registerGauge(
         indexBytes, indexHelp, () -> store.getIndex().countBytes(true), "tier", "archive");
+    metrics.registerCounter(
+        "nereid_watchtower_cached_states_read_total",
+        "States of pages that came from the state cache instead of the log.",
+        context.states()::getHitCount);
     context.reads().registerMetrics(metrics);
   }
 

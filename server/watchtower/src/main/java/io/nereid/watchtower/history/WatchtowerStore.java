@@ -5,6 +5,7 @@ import io.nereid.peer.watchtower.BlockTopics;
 import io.nereid.peer.watchtower.QueryTopics;
 import io.nereid.peer.watchtower.QueryTopics.Request;
 import io.nereid.peer.watchtower.QueryTopics.Response;
+import io.nereid.peer.watchtower.ReadOrder;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.codec.Bytes;
@@ -28,11 +29,13 @@ import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import io.nereid.watchtower.acceptor.ZoneFence;
 import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.history.cache.StateCache;
 import io.nereid.watchtower.history.endpoint.PublicReader;
 import io.nereid.watchtower.history.endpoint.QueryEndpoint;
 import io.nereid.watchtower.history.endpoint.ReadBarrier;
 import io.nereid.watchtower.history.endpoint.SealedRevocations;
 import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.LazyDirectory;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ReadPool;
@@ -50,6 +53,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +62,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WatchtowerStore implements History {
   private static final Duration TICK_PERIOD = Duration.ofMillis(50);
+
+  /** With this, the state cache reaches about as far back as the local log. */
+  private static final int LOG_BYTES_PER_CACHED_BYTE = 4;
 
   private record AssignedZone(StoredArchive archive, QueryEndpoint queries, PublicReader reader) {}
 
@@ -108,6 +115,7 @@ public final class WatchtowerStore implements History {
             topology,
             store,
             new ReadPool(loop, store, options.cacheBytes(), this::repairCorruptBlock),
+            createStateCache(environment, topology, options),
             ledger);
     this.lease = new LedgerLease(loop, ledger, genesis, this::applyLedgerHead);
     this.fetcher = new BlockFetcher(context, this::findFence);
@@ -120,6 +128,23 @@ public final class WatchtowerStore implements History {
     store.getAcceptor().start(loop);
     loop.scheduleRepeating(TICK_PERIOD, this::tick);
     tick();
+  }
+
+  /** Only the watchtower at which a zone's reads start copies its states. */
+  private static StateCache createStateCache(
+      Environment environment, Topology topology, StoreOptions options) {
+    NodeId node = environment.network().getLocalNode();
+    return new StateCache(
+        environment.loop(),
+        new LazyDirectory(environment.disk(), "states"),
+        options.segmentBytes() / LOG_BYTES_PER_CACHED_BYTE,
+        options.localSegments(),
+        topology.listAssignedZones(node).stream()
+            .filter(
+                zone ->
+                    topology.getWatchtowers(zone).indexOf(node)
+                        == ReadOrder.computeFirstIndex(topology, zone))
+            .collect(Collectors.toSet()));
   }
 
   /** Returns the archives of the assigned zones, in zone order. */
@@ -157,6 +182,7 @@ public final class WatchtowerStore implements History {
         getArchive(blocks.getLast().getHeader().zone()).addRecentBlock(stored.block().id());
       }
     }
+    blocks.forEach(context.states()::addBlock);
     // Last, so that listeners see the blocks and the states of one moment.
     blocks.forEach(block -> getArchive(block.getHeader().zone()).publishBlock(block));
   }

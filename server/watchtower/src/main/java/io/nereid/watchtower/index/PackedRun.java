@@ -1,7 +1,7 @@
 package io.nereid.watchtower.index;
 
-import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.protocol.codec.Decoder;
+import io.nereid.runtime.disk.CorruptDataException;
 
 /**
  * A local run whose records are {@link RecordDeltas}, in about 12 bytes each

@@ -129,11 +129,11 @@ class IdleCheckpointTest {
   }
 
   private void appendCheckpoint() {
-      ProvenBlock block = leader.zone.signCheckpoint(expected.size() + 1);
-      expected.add(
-          new CheckpointEvidence(
-              block.getBlock().signedHeader(), (Entry.Checkpoint) block.getEntry(0)));
-      leader.releaser.append(block.getBlock());
+    ProvenBlock block = leader.zone.signCheckpoint(expected.size() + 1);
+    expected.add(
+        new CheckpointEvidence(
+            block.getBlock().signedHeader(), (Entry.Checkpoint) block.getEntry(0)));
+    leader.releaser.append(block.getBlock());
   }
 
   private void assertCheckpointsAreRead() {

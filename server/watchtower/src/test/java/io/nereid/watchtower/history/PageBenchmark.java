@@ -6,12 +6,14 @@ import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.SigningKey;
+import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.disk.LocalDisk;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
+import io.nereid.watchtower.history.cache.StateCache;
 import io.nereid.watchtower.history.log.BlockStore;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.watchtower.history.read.HistoryReader;
@@ -26,13 +28,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Reads and encodes random channels' last states on one thread, from the page cache and from the
- * disk. Arguments: the store's directory (filled if absent), the recording (created if absent), the
- * zone count, payments per block, blocks per zone, and channels per zone. Needs Linux and dd.
+ * disk, first from the log and then through the state cache. Arguments: the store's directory
+ * (filled if absent), the recording (created if absent), the zone count, payments per block, blocks
+ * per zone, and channels per zone. Needs Linux and dd.
  */
 final class PageBenchmark {
   private static final int WARM_PAGE_SIZE = 10;
@@ -58,6 +65,7 @@ final class PageBenchmark {
   private final OfflineStore files;
   private final BlockStore store;
   private final ReadPool reads;
+  private final StateCache cache;
 
   private PageBenchmark(Path directory, int zoneCount, int channelCount) {
     this.directory = directory;
@@ -71,6 +79,13 @@ final class PageBenchmark {
         loop.call(() -> new OfflineStore(loop, new LocalDisk(directory), genesis, options));
     this.store = files.store;
     this.reads = new ReadPool(loop, store, options.cacheBytes(), (_, _) -> {});
+    this.cache =
+        new StateCache(
+            loop,
+            new LocalDisk(directory.resolve("states")),
+            256 << 20,
+            256,
+            IntStream.range(0, zoneCount).boxed().collect(Collectors.toSet()));
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -80,6 +95,8 @@ final class PageBenchmark {
     if (isEmpty) {
       benchmark.fillStore(Path.of(arguments[1]), values[1], values[2]);
     }
+    benchmark.measurePages();
+    benchmark.fillCache(Path.of(arguments[1]), values[1], values[2]);
     benchmark.measurePages();
     System.exit(0);
   }
@@ -112,18 +129,44 @@ final class PageBenchmark {
         store.getLog().getEndPosition() / ((long) roundCount * zoneCount * paymentsPerBlock));
   }
 
+  private void fillCache(Path recordingFile, int paymentsPerBlock, int roundCount)
+      throws IOException {
+    BlockRecording recording = new BlockRecording(recordingFile);
+    AtomicLong cpuNanos = new AtomicLong();
+    for (int round = 0; round < roundCount; round++) {
+      for (int zone = 0; zone < zoneCount; zone++) {
+        ProvenBlock block = DecodedBlock.decode(recording.readPayload()).proven();
+        loop.runAndWait(
+            () -> {
+              cpuNanos.addAndGet(-ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+              cache.addBlock(block);
+              cpuNanos.addAndGet(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
+            });
+      }
+    }
+    long paymentCount = (long) roundCount * zoneCount * paymentsPerBlock;
+    try (Stream<Path> paths = Files.list(directory.resolve("states"))) {
+      System.out.printf(
+          "state cache: %d bytes and %d ns a payment%n",
+          paths.mapToLong(path -> path.toFile().length()).sum() / paymentCount,
+          cpuNanos.get() / paymentCount);
+    }
+  }
+
   private void measurePages() throws IOException, InterruptedException {
     CompletableFuture<IndexView> opened = new CompletableFuture<>();
     loop.runAndWait(() -> opened.complete(store.getIndex().openView()));
     IndexView view = opened.join();
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     for (int pass = 0; pass < PASS_COUNT; pass++) {
+      List<Supplier<byte[]>> pages =
+          Stream.generate(() -> prepareRead(view, WARM_PAGE_SIZE)).limit(PASS_PAGE_COUNT).toList();
       long initialCalls = readIoCounter("syscr");
       long initialHeapBytes = threads.getCurrentThreadAllocatedBytes();
       long initialCpuNanos = threads.getCurrentThreadCpuTime();
       long pageBytes = 0;
-      for (int page = 0; page < PASS_PAGE_COUNT; page++) {
-        pageBytes += readLastStates(view, WARM_PAGE_SIZE).length;
+      for (Supplier<byte[]> page : pages) {
+        pageBytes += page.get().length;
       }
       System.out.printf(
           "warm page of %d: %d us of CPU, %d read calls, %d KB allocated, %d bytes%n",
@@ -137,11 +180,12 @@ final class PageBenchmark {
     long cpuNanos = 0;
     long elapsedNanos = 0;
     for (int page = 0; page < COLD_PAGE_COUNT; page++) {
+      Supplier<byte[]> read = prepareRead(view, COLD_PAGE_SIZE);
       evictFiles();
       diskBytes -= readIoCounter("read_bytes");
       cpuNanos -= threads.getCurrentThreadCpuTime();
       elapsedNanos -= System.nanoTime();
-      readLastStates(view, COLD_PAGE_SIZE);
+      var _ = read.get();
       elapsedNanos += System.nanoTime();
       cpuNanos += threads.getCurrentThreadCpuTime();
       diskBytes += readIoCounter("read_bytes");
@@ -154,25 +198,39 @@ final class PageBenchmark {
         elapsedNanos / COLD_PAGE_COUNT / 1_000);
   }
 
-  private byte[] readLastStates(IndexView view, int stateCount) {
+  /** Selects a page. Its head comes from the leader, so the lookup is not measured. */
+  private Supplier<byte[]> prepareRead(IndexView view, int stateCount) {
     int zone = random.nextInt(zoneCount);
     Address channel = ScriptedZone.getChannel(zone, random.nextInt(channelCount));
-    HistoryReader history =
-        new HistoryReader(
-            reads.openReader(zone, view),
-            new StoreContext(
-                new Environment(loop, null, null, null, null), null, store, reads, null));
-    long head = history.findStateHead(channel);
-    List<StateRecord> states = new ArrayList<>();
-    // A slow page ends early.
-    for (long from = Math.max(1, head - stateCount + 1); from + states.size() <= head; ) {
-      states.addAll(
-          history
-              .readStates(
-                  new PageQuery(channel, from + states.size(), stateCount - states.size(), null))
-              .states());
-    }
-    return QueryTopics.STATE_PAGE.encode(new StatePage(states, head));
+    // The last debits of the recording have no confirmation, which the leader would resolve.
+    long head = openHistory(zone, view).findStateHead(channel) - 1;
+    long from = Math.max(1, head - stateCount + 1);
+    int count = (int) (head - from + 1);
+    StateCache.Lookup lookup = loop.call(() -> cache.startLookup(channel, from, count, head));
+    return () -> {
+      HistoryReader history = openHistory(zone, view);
+      List<StateRecord> states =
+          new ArrayList<>(
+              history
+                  .readStates(new PageQuery(channel, from, count, null), lookup.readStates())
+                  .states());
+      // A slow page ends early.
+      while (states.size() < count) {
+        states.addAll(
+            history
+                .readStates(
+                    new PageQuery(channel, from + states.size(), count - states.size(), null))
+                .states());
+      }
+      return QueryTopics.STATE_PAGE.encode(new StatePage(states, head));
+    };
+  }
+
+  private HistoryReader openHistory(int zone, IndexView view) {
+    return new HistoryReader(
+        reads.openReader(zone, view),
+        new StoreContext(
+            new Environment(loop, null, null, null, null), null, store, reads, cache, null));
   }
 
   /** Removes the store's files, and no others, from the page cache. */

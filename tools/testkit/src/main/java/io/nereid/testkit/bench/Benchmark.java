@@ -1,6 +1,5 @@
 package io.nereid.testkit.bench;
 
-import java.util.Map;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.api.ApiException;
@@ -26,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -209,7 +209,8 @@ public final class Benchmark {
     ServerMonitor monitor = options.shard().index() == 0 ? startMonitor(runtime) : null;
     MemoryTimeline memory = monitor == null ? null : new MemoryTimeline(monitor, startTime);
     if (options.killLeader()) {
-      superviseLoad(runtime, load, monitor, memory, startTime + workload.getDuration().toNanos() / 2);
+      superviseLoad(
+          runtime, load, monitor, memory, startTime + workload.getDuration().toNanos() / 2);
       killLeader(Objects.requireNonNull(target.cluster()), startTime);
     }
     superviseLoad(runtime, load, monitor, memory, startTime + Long.MAX_VALUE / 2);

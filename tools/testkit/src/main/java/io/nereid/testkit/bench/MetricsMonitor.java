@@ -1,7 +1,5 @@
 package io.nereid.testkit.bench;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.runtime.config.Topology;
@@ -14,9 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Measures the CPU time and memory of servers on other machines, through their metrics. */
 final class MetricsMonitor implements ServerMonitor {

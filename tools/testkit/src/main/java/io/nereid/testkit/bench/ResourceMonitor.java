@@ -1,7 +1,5 @@
 package io.nereid.testkit.bench;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -18,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Measures a local cluster's CPU time, memory and disk growth, from its construction on. */
 public final class ResourceMonitor implements ServerMonitor {
@@ -64,7 +64,8 @@ public final class ResourceMonitor implements ServerMonitor {
     for (NodeId node : nodes.keySet()) {
       readMaxField(cluster.getNode(node).pid(), "status", "VmRSS")
           .ifPresent(
-              kib -> residentMib.merge(ServerUsage.formatRole(node.role()), kib / 1_024, Math::max));
+              kib ->
+                  residentMib.merge(ServerUsage.formatRole(node.role()), kib / 1_024, Math::max));
     }
     return CompletableFuture.completedFuture(residentMib);
   }

@@ -1,8 +1,8 @@
 package io.nereid.testkit.bench;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Measures the servers' use of resources, from its construction on. */
 interface ServerMonitor {

@@ -26,9 +26,7 @@ record ServerUsage(Duration elapsed, List<ProcessUsage> processes) {
     for (NodeId.Role role : NodeId.Role.values()) {
       List<ProcessUsage> members = processes.stream().filter(it -> it.role == role).toList();
       if (!members.isEmpty()) {
-        roles.put(
-            formatRole(role),
-            summarizeRole(members, (double) Math.max(1, paymentCount)));
+        roles.put(formatRole(role), summarizeRole(members, (double) Math.max(1, paymentCount)));
       }
     }
     return roles;

@@ -20,7 +20,6 @@ import io.nereid.protocol.block.LinkTotals;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Environment;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.NodeId;
@@ -33,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers other nodes' queries about one zone. Answers are encoded off the event loop. */
@@ -95,15 +95,9 @@ public final class QueryEndpoint {
               QueryTopics.CREDIT_PAGE,
               history -> history.readCredits(page),
               responder);
-      case QueryTopics.OwnerPage page -> {
-        Hash networkId = context.store().getNetworkId();
-        long nowMillis = context.environment().loop().currentTimeMillis();
-        readEncoded(
-            request,
-            page.minHeight(),
-            history -> OwnerPages.readPage(history, page, networkId, nowMillis),
-            responder);
-      }
+      case QueryTopics.OwnerPage page ->
+          readAtHeight(
+              request, page.minHeight(), () -> OwnerPages.prepareRead(context, page), responder);
       case QueryTopics.FindRevocation(Revocation.Terms terms, long minHeight) ->
           readHistory(
               request,
@@ -298,20 +292,24 @@ public final class QueryEndpoint {
       Codec<T> codec,
       Function<HistoryReader, T> query,
       Consumer<@Nullable Bytes> responder) {
-    readEncoded(
-        request, minHeight, history -> new Bytes(codec.encode(query.apply(history))), responder);
+    readAtHeight(
+        request,
+        minHeight,
+        () -> history -> new Bytes(codec.encode(query.apply(history))),
+        responder);
   }
 
-  private void readEncoded(
+  /** Calls {@code querySupplier} on the loop, once block {@code minHeight} is indexed. */
+  private void readAtHeight(
       QueryTopics.Request request,
       long minHeight,
-      Function<HistoryReader, Bytes> query,
+      Supplier<Function<HistoryReader, Bytes>> querySupplier,
       Consumer<@Nullable Bytes> responder) {
     waiters.awaitHeight(
         minHeight,
         isReleased -> {
           if (isReleased) {
-            startRead(request, query, responder);
+            startRead(request, querySupplier.get(), responder);
           } else {
             responder.accept(null);
           }

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * A subdirectory that each call tries to open until one succeeds, since it may be a mount that
  * fails at the start. Thread-safe.
  */
-final class LazyDirectory implements Disk {
+public final class LazyDirectory implements Disk {
   private final Disk parent;
   private final String directoryName;
   private volatile @Nullable Disk directory;
 
-  LazyDirectory(Disk parent, String directoryName) {
+  public LazyDirectory(Disk parent, String directoryName) {
     this.parent = parent;
     this.directoryName = directoryName;
   }

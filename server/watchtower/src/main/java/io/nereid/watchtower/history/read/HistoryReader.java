@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -117,6 +118,23 @@ public final class HistoryReader implements ZoneHistory {
   public StatePage readStates(PageQuery query) {
     long head = findStateHead(query.channel());
     return new StatePage(readChain(Kind.STATES, query, head, HistoryReader::readState), head);
+  }
+
+  /**
+   * Like {@link #readStates(PageQuery)} without a filter, and reads only the states that {@code
+   * cached} lacks. If it has them all, the page's head is the last of them.
+   */
+  public StatePage readStates(PageQuery query, Map<Long, StateRecord> cached) {
+    if (cached.size() == query.limit()) {
+      return new StatePage(
+          List.copyOf(new TreeMap<>(cached).values()), query.from() + query.limit() - 1);
+    }
+    long head = findStateHead(query.channel());
+    BiFunction<HistoryReader, IndexEntry, StateRecord> reader =
+        (history, entry) ->
+            Objects.requireNonNullElseGet(
+                cached.get(entry.sequence()), () -> history.readState(entry));
+    return new StatePage(readChain(Kind.STATES, query, head, reader), head);
   }
 
   @Override
@@ -411,6 +429,10 @@ public final class HistoryReader implements ZoneHistory {
   }
 
   CreditRecord readCredit(IndexEntry entry) {
+    ProvenBlock cached = blocks.findCachedArchivedBlock(entry.location());
+    if (cached != null) {
+      return cached.getCreditRecord(entry.offset(), blocks);
+    }
     if (blocks.findRetainedEvidence(entry) instanceof LogNote.LatestCredit(CreditRecord retained)) {
       return retained;
     }

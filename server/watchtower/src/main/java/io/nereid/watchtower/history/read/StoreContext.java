@@ -5,6 +5,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.history.cache.StateCache;
 import io.nereid.watchtower.history.log.BlockStore;
 import java.util.List;
 
@@ -14,6 +15,7 @@ public record StoreContext(
     Topology topology,
     BlockStore store,
     ReadPool reads,
+    StateCache states,
     LedgerClient ledger) {
   public Network getNetwork() {
     return environment.network();

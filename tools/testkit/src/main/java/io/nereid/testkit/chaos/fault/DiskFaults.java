@@ -175,8 +175,7 @@ public final class DiskFaults {
               run.getClients()
                   .call(_ -> client.readMetrics(replica))
                   .lines()
-                  .anyMatch(
-                      it -> it.startsWith("nereid_raft_excludes_peer") && it.endsWith(" 0")));
+                  .anyMatch(it -> it.startsWith("nereid_raft_excludes_peer") && it.endsWith(" 0")));
     }
   }
 }
