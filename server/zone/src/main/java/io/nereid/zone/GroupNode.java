@@ -15,6 +15,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.api.ClientEnvironment;
 import io.nereid.zone.api.GroupApi;
 import io.nereid.zone.api.KeyApi;
+import io.nereid.zone.api.MoveApi;
 import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.LinkUpdate;
 import io.nereid.zone.leader.ZoneContext;
@@ -25,6 +26,7 @@ import io.nereid.zone.replica.ReadinessProbe;
 import io.nereid.zone.replica.RecoveryProbe;
 import io.nereid.zone.replica.Replica;
 import io.nereid.zone.replica.ZoneKeys;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,8 @@ public final class GroupNode {
 
   /** Which log the data directory holds. The first release stored only the generation. */
   private record CurrentLog(int generation, List<Integer> zones) {}
+
+  private static final Duration TOPOLOGY_PERIOD = Duration.ofMillis(100);
 
   private final GroupContext group;
   private final AtomicFile currentLogFile;
@@ -82,10 +86,16 @@ public final class GroupNode {
       // The subscription sends only a later head, which may be a block interval away.
       group.ledger().fetchFreshHead(_ -> {});
     }
-    group.zones().forEach(zone -> node.serveZone(zone, keys, api));
+    group.contexts().listContexts().forEach(zone -> node.serveZone(zone, keys, api));
+    api.finishStart();
+    group.contexts().setListener(zone -> node.serveZone(zone, keys, api));
+    MoveApi.addRoute(group, keys, () -> node.replica);
+    if (topology.groups() != null) {
+      env.loop().scheduleRepeating(TOPOLOGY_PERIOD, () -> node.replica.followTopology());
+    }
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     ReadinessProbe.start(group, () -> node.replica);
-    RecoveryProbe.start(group.zones().getFirst(), () -> node.findReplica(group.getFirstZone()));
+    RecoveryProbe.start(group.getFirstContext(), () -> node.findReplica(group.getFirstZone()));
     group.ledger().followHead(node::onLedgerHead);
     group.registryStore().setPeerHeadListener(node::onPeerHead);
     return node;
@@ -100,10 +110,16 @@ public final class GroupNode {
     int zone = context.getZone();
     Environment env = context.env();
 
-    api.serveZone(context, () -> findReplica(zone));
+    api.serveZone(context, () -> findReplica(zone), () -> replica.getZone(zone).findMoveRedirect());
     KeyApi.addRoute(env.router(), zone, keys);
     env.metrics()
         .registerHealthCheck(HealthCheck.DIVERGED, () -> replica.getZone(zone).findDivergence());
+  }
+
+  /** See {@link Replica#describeMovePhase}. */
+  public @Nullable String describeMovePhase(int zone) {
+    Replica zoneReplica = replica.findZone(zone);
+    return zoneReplica == null ? null : zoneReplica.describeMovePhase();
   }
 
   /** Returns null unless this replica holds the zone's current key. */
@@ -114,7 +130,7 @@ public final class GroupNode {
 
   private void onLinkUpdate(NodeId sender, LinkUpdate update) {
     if (sender.role() == NodeId.Role.ZONE) {
-      group.zones().getFirst().peerLeaders().put(sender.zone(), sender);
+      group.getFirstContext().peerLeaders().put(sender.zone(), sender);
       GroupLeader leader = replica.getLeader();
       if (leader != null) {
         leader.onLinkUpdate(sender, update);
@@ -173,16 +189,17 @@ public final class GroupNode {
     if (stored.isEmpty()) {
       writeLogGeneration(0);
       return 0;
-    } else if (!stored.get().zones.equals(group.listZones())) {
+    } else if (!stored.get().zones.equals(group.listInitialZones())) {
       throw new IllegalArgumentException(
           "%s holds the zones %s, but the topology's group has the zones %s"
-              .formatted(group.env().disk(), stored.get().zones, group.listZones()));
+              .formatted(group.env().disk(), stored.get().zones, group.listInitialZones()));
     }
     return stored.get().generation;
   }
 
   private void writeLogGeneration(int generation) {
-    currentLogFile.write(createCodec().encode(new CurrentLog(generation, group.listZones())));
+    currentLogFile.write(
+        createCodec().encode(new CurrentLog(generation, group.listInitialZones())));
   }
 
   private Codec<CurrentLog> createCodec() {

@@ -53,6 +53,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger, zones and watchtowers, all production code, on one {@link Simulation}. The methods that
@@ -169,6 +171,8 @@ public final class SimulatedCluster {
     }
   }
 
+  private record GroupKeyId(int group, int zone, int generation) {}
+
   private final Simulation simulation;
   private final SigningKey treasuryKey;
   private final SigningKey operatorKey;
@@ -189,6 +193,11 @@ public final class SimulatedCluster {
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
   private final List<Map<Integer, ReplicaKey>> zoneKeys = new ArrayList<>();
+
+  /** What each group holds. The source of a move keeps its copy. */
+  private final Map<GroupKeyId, ReplicaKey> groupKeys = new HashMap<>();
+
+  private @Nullable SimulatedMoves moves;
 
   private final Map<NodeId, WatchtowerCredentials> watchtowerCredentials = new HashMap<>();
 
@@ -234,6 +243,7 @@ public final class SimulatedCluster {
     if (options.hasLedgerCopies) {
       topology = Topologies.addLedgerCopies(topology);
     }
+    IntStream.range(0, options.zoneCount).forEach(this::installFirstKey);
     startNodes(List.of());
     client = simulation.addClient("harness", _ -> {});
   }
@@ -241,71 +251,78 @@ public final class SimulatedCluster {
   /** Starts the nodes that are not {@code known}. Each process reads the topology as it starts. */
   private void startNodes(List<NodeId> known) {
     for (Topology.Node node : topology.listPeers()) {
-      if (known.contains(node.name())) {
-        continue;
+      if (!known.contains(node.name())) {
+        startNode(node);
       }
-      if (node.name().role() == NodeId.Role.WATCHTOWER) {
-        replaceWatchtowerKey(node.name());
-      }
-      simulation.addNode(
-          node,
-          process -> {
-            Environment env =
-                switch (node.name().role()) {
-                  case GATEWAY, ZONE -> createCoreEnvironment(process);
-                  case LEDGER, WATCHTOWER -> process;
-                };
-
-            Topology installed = installedTopologies.getOrDefault(node.name(), topology);
-            switch (node.name().role()) {
-              case GATEWAY ->
-                  GatewayNode.start(
-                          env,
-                          genesis,
-                          installed,
-                          GatewayOptions.DEFAULT,
-                          () -> true,
-                          edges.getOrDefault(node.name(), EdgeControl.IDLE))
-                      .addFront(env.loop(), process.router());
-              case LEDGER -> startLedger(env, installed);
-              case WATCHTOWER ->
-                  WatchtowerNode.start(
-                      env,
-                      new AcceptorEnvironment(
-                          env.loop(),
-                          env.network(),
-                          simulation.getHost(node.name()).createDelayedExecutor()),
-                      genesis,
-                      installed,
-                      storeOptions,
-                      Objects.requireNonNull(watchtowerCredentials.get(node.name())),
-                      () -> supportAgents,
-                      () -> permissions);
-              case ZONE ->
-                  groupNodes.put(
-                      node.name(),
-                      GroupNode.start(
-                          env,
-                          new ClientEnvironment(
-                              env.loop(),
-                              env.network(),
-                              process.router(),
-                              simulation.getHost(node.name()).createDelayedExecutor(),
-                              simulation.getHost(node.name()).createDelayedExecutor()),
-                          genesis,
-                          installed,
-                          getZoneOptions(node.name()),
-                          (zone, generation) -> zoneKeys.get(zone).get(generation),
-                          () -> permissions,
-                          new ServerLatency()));
-            }
-          });
     }
     for (Topology.Node node : topology.nodes()) {
       if (!known.contains(node.name())) {
         simulation.addZoneNode(node, simulation.getHost(topology.getGroupReplica(node.name())));
       }
     }
+  }
+
+  void startNode(Topology.Node node) {
+    if (node.name().role() == NodeId.Role.WATCHTOWER) {
+      replaceWatchtowerKey(node.name());
+    }
+    simulation.addNode(
+        node,
+        process -> {
+          Environment env =
+              switch (node.name().role()) {
+                case GATEWAY, ZONE -> createCoreEnvironment(process);
+                case LEDGER, WATCHTOWER -> process;
+              };
+
+          Topology installed =
+              moves == null
+                  ? installedTopologies.getOrDefault(node.name(), topology)
+                  : moves.startGossip(env);
+          switch (node.name().role()) {
+            case GATEWAY ->
+                GatewayNode.start(
+                        env,
+                        genesis,
+                        installed,
+                        GatewayOptions.DEFAULT,
+                        () -> true,
+                        edges.getOrDefault(node.name(), EdgeControl.IDLE))
+                    .addFront(env.loop(), process.router());
+            case LEDGER -> startLedger(env, installed);
+            case WATCHTOWER ->
+                WatchtowerNode.start(
+                    env,
+                    new AcceptorEnvironment(
+                        env.loop(),
+                        env.network(),
+                        simulation.getHost(node.name()).createDelayedExecutor()),
+                    genesis,
+                    installed,
+                    storeOptions,
+                    Objects.requireNonNull(watchtowerCredentials.get(node.name())),
+                    () -> supportAgents,
+                    () -> permissions);
+            case ZONE ->
+                groupNodes.put(
+                    node.name(),
+                    GroupNode.start(
+                        env,
+                        new ClientEnvironment(
+                            env.loop(),
+                            env.network(),
+                            process.router(),
+                            simulation.getHost(node.name()).createDelayedExecutor(),
+                            simulation.getHost(node.name()).createDelayedExecutor()),
+                        genesis,
+                        installed,
+                        getZoneOptions(node.name()),
+                        (zone, generation) ->
+                            groupKeys.get(new GroupKeyId(node.name().zone(), zone, generation)),
+                        () -> permissions,
+                        new ServerLatency()));
+          }
+        });
   }
 
   private void startLedger(Environment env, Topology installed) {
@@ -350,6 +367,11 @@ public final class SimulatedCluster {
     return Objects.requireNonNull(Objects.requireNonNull(node.findReplica(zone)).getMachine());
   }
 
+  /** Returns the phase of the last move of {@code zone} that {@code groupReplica} has applied. */
+  public @Nullable String findMovePhase(NodeId groupReplica, int zone) {
+    return Objects.requireNonNull(groupNodes.get(groupReplica)).describeMovePhase(zone);
+  }
+
   /** Starts what SIGTERM does to the running {@code replica}, which stops when that is done. */
   public void shutDownReplica(Host replica) {
     NodeId node = replica.getNodeId();
@@ -368,6 +390,7 @@ public final class SimulatedCluster {
     topology = Topologies.addZone(topology);
     zoneKeys.add(
         new HashMap<>(Map.of(0, new ReplicaKey(SigningKey.generate(simulation.getRandom()), 0))));
+    installFirstKey(zone);
     watchtowerCredentials.replaceAll(
         (node, prior) ->
             prior.withSlots(genesis.computeNetworkId(), operatorKey, topology.getSlots(node)));
@@ -387,6 +410,27 @@ public final class SimulatedCluster {
   /** Gives {@code gateway} the state of its listeners, from its next start. */
   public void setEdge(NodeId gateway, EdgeControl edge) {
     edges.put(gateway, edge);
+  }
+
+  /** Restarts every node with the topology's gossip, which a move of a zone needs. */
+  public SimulatedMoves enableMoves() {
+    SimulatedMoves enabled = new SimulatedMoves(this);
+    moves = enabled;
+    topology.listPeerNames().forEach(node -> simulation.getHost(node).restart());
+    return enabled;
+  }
+
+  /** Returns the nodes that have a host of their own. */
+  public List<NodeId> listPeers() {
+    return moves == null ? topology.listPeerNames() : moves.listPeers();
+  }
+
+  void setTopology(Topology next) {
+    topology = next;
+    for (Topology.Node node : next.nodes()) {
+      simulation.addZoneNode(
+          node, simulation.getHost(next.getGroupReplica(node.name()).toString()));
+    }
   }
 
   public Simulation getSimulation() {
@@ -437,13 +481,18 @@ public final class SimulatedCluster {
 
   public void installZoneKey(int zone, int generation, ReplicaKey key) {
     zoneKeys.get(zone).put(generation, key);
+    groupKeys.put(new GroupKeyId(topology.getGroup(zone).getFirst(), zone, generation), key);
+  }
+
+  private void installFirstKey(int zone) {
+    installZoneKey(zone, 0, new ReplicaKey(getZoneKey(zone, 0), 0));
   }
 
   /** Returns the newest log of the group of {@code zone} that an installed key names. */
   public int getLogGeneration(int zone) {
-    return topology.getGroup(zone).stream()
-        .flatMap(member -> zoneKeys.get(member).values().stream())
-        .mapToInt(ReplicaKey::logGeneration)
+    return groupKeys.entrySet().stream()
+        .filter(key -> key.getKey().group == topology.getGroup(zone).getFirst())
+        .mapToInt(key -> key.getValue().logGeneration())
         .max()
         .orElseThrow();
   }
@@ -486,7 +535,9 @@ public final class SimulatedCluster {
   }
 
   public List<Host> listReplicas(int zone) {
-    return NodeId.listReplicas(zone).stream().map(simulation::getHost).toList();
+    return NodeId.listReplicas(topology.getGroup(zone).getFirst()).stream()
+        .map(simulation::getHost)
+        .toList();
   }
 
   public List<Host> listWatchtowers(int zone) {

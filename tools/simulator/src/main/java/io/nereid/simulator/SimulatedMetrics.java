@@ -49,6 +49,10 @@ public final class SimulatedMetrics implements Metrics {
     return value.getAsLong();
   }
 
+  public boolean hasSeries(String name, String... labels) {
+    return values.containsKey(new Series(name, List.of(labels)));
+  }
+
   /** Returns the sum of every series named {@code name}, of which there must be one. */
   public long sumValues(String name) {
     return values.entrySet().stream()

@@ -443,7 +443,7 @@ public record Deployment(Path path) {
   private void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {
     for (NodeId replica : NodeId.listReplicas(zone)) {
       Path file = getNodeDirectory(topology, replica).getZoneKeyFile(zone, generation);
-      KeyFiles.write(file, key.signingKey(), key.logGeneration());
+      KeyFiles.write(file, key.signingKey(), key.logGeneration(), key.isMoved());
     }
   }
 

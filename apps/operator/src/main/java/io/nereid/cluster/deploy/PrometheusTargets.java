@@ -34,8 +34,7 @@ final class PrometheusTargets {
       labels.put("server", node.server());
     }
     // A group of several zones labels each zone's metrics itself.
-    if (node.name().role() == NodeId.Role.ZONE
-        && topology.getGroup(node.name().zone()).size() == 1) {
+    if (node.name().role() == NodeId.Role.ZONE && topology.groups() == null) {
       labels.put("zone", Integer.toString(node.name().zone()));
     }
     return new Group(List.of(url.getAuthority()), labels);

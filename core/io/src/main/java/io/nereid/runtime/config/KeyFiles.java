@@ -6,6 +6,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Files that hold one unencrypted {@link SigningKey}, readable by their owner only. */
@@ -13,22 +14,34 @@ public final class KeyFiles {
   private static final int VERSION = 1;
 
   private record Content(
-      int version, PublicKey publicKey, Hash seed, @Nullable Integer logGeneration) {}
+      int version,
+      PublicKey publicKey,
+      Hash seed,
+      @Nullable Integer logGeneration,
+      @Nullable Boolean moved) {}
 
   private KeyFiles() {}
 
   public static void write(Path file, SigningKey key) {
-    JsonFiles.writeSecret(file, new Content(VERSION, key.getPublicKey(), key.getSeed(), null));
+    JsonFiles.writeSecret(
+        file, new Content(VERSION, key.getPublicKey(), key.getSeed(), null, null));
   }
 
   /** Writes a zone's key with the generation of the group's log for which it signs. */
-  public static void write(Path file, SigningKey key, int logGeneration) {
+  public static void write(Path file, SigningKey key, int logGeneration, boolean isMoved) {
     JsonFiles.writeSecret(
-        file, new Content(VERSION, key.getPublicKey(), key.getSeed(), logGeneration));
+        file,
+        new Content(
+            VERSION, key.getPublicKey(), key.getSeed(), logGeneration, isMoved ? true : null));
   }
 
   public static @Nullable Integer findLogGeneration(Path file) {
     return JsonFiles.readSecret(file, Content.class).logGeneration;
+  }
+
+  /** Returns whether a zone's key was written for a group to which the zone moves. */
+  public static boolean isMoved(Path file) {
+    return Objects.equals(JsonFiles.readSecret(file, Content.class).moved, true);
   }
 
   public static SigningKey read(Path file) {

@@ -22,6 +22,12 @@ public record LabeledMetrics(Metrics target, String labelName, String labelValue
   }
 
   @Override
+  public void registerGaugeWhile(
+      BooleanSupplier isExported, String name, String help, LongSupplier value, String... labels) {
+    target.registerGaugeWhile(isExported, name, help, value, addLabel(labels));
+  }
+
+  @Override
   public LongConsumer registerTimer(String name, String help, String... labels) {
     return target.registerTimer(name, help, addLabel(labels));
   }

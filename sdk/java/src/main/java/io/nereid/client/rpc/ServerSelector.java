@@ -106,6 +106,9 @@ public sealed class ServerSelector permits GatewaySelector, LeaderFinder {
     return switch (error.code()) {
       case OVERLOADED -> true;
       case NOT_LEADER, UNAVAILABLE -> {
+        if (error.leaderUrl() != null && !getUrls().contains(error.leaderUrl())) {
+          source.reportMoved();
+        }
         if (url.equals(error.leaderUrl()) || !select(error.leaderUrl())) {
           skipServer(url);
         }

@@ -27,6 +27,9 @@ public final class TopologyFollower {
   /** Bounds the requests that an outage, or a file of wrong addresses, can cause. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
+  /** Until the refresh, a zone that has moved answers nothing. */
+  private static final Duration MIN_MOVE_REFRESH_INTERVAL = Duration.ofMillis(200);
+
   private final EventLoop loop;
   private final Genesis genesis;
   private final ServerGroup headSources;
@@ -45,6 +48,7 @@ public final class TopologyFollower {
   private @Nullable Consumer<SignedTopology> listener;
   private CompletableFuture<?> refresh = CompletableFuture.completedFuture(null);
   private Deadline refreshExpiry;
+  private Deadline moveRefreshExpiry;
 
   TopologyFollower(EventLoop loop, HttpClient http, Genesis genesis, Topology topology) {
     this.loop = loop;
@@ -52,6 +56,7 @@ public final class TopologyFollower {
     this.topology = topology;
 
     this.refreshExpiry = Deadline.after(loop, Duration.ZERO);
+    this.moveRefreshExpiry = refreshExpiry;
     this.headSources = createSources(http, NodeId.Role.LEDGER, NodeId.Role.WATCHTOWER);
     this.topologySources = createSources(http, NodeId.Role.WATCHTOWER, NodeId.Role.LEDGER);
   }
@@ -130,6 +135,14 @@ public final class TopologyFollower {
       @Override
       public void reportUnreachable() {
         refreshInBackground();
+      }
+
+      @Override
+      public void reportMoved() {
+        if (moveRefreshExpiry.isExpired()) {
+          moveRefreshExpiry = Deadline.after(loop, MIN_MOVE_REFRESH_INTERVAL);
+          Futures.observe(loop, refreshTopology(true), unused -> {}, unused -> {});
+        }
       }
     };
   }

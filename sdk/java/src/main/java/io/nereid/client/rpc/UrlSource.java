@@ -9,4 +9,7 @@ interface UrlSource {
 
   /** Reports that one of the servers did not answer, so it may have moved. */
   default void reportUnreachable() {}
+
+  /** Reports that a server named a leader outside the group, so the zone may have moved. */
+  default void reportMoved() {}
 }

@@ -167,7 +167,8 @@ public record NodeDirectory(Path path) {
     return Files.exists(file)
         ? new ReplicaKey(
             KeyFiles.read(file),
-            Objects.requireNonNullElse(KeyFiles.findLogGeneration(file), generation))
+            Objects.requireNonNullElse(KeyFiles.findLogGeneration(file), generation),
+            KeyFiles.isMoved(file))
         : null;
   }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,8 @@ public final class JournalBackfill {
 
   private final EventLoop loop;
   private final ReleaseJournal journal;
+  private final String name;
+  private final IntPredicate isServed;
 
   /** The blocks that earlier processes have copied. */
   private final JournalIndex copiedBlocks;
@@ -75,24 +78,31 @@ public final class JournalBackfill {
   private JournalBackfill(
       EventLoop loop,
       ReleaseJournal journal,
+      String name,
+      IntPredicate isServed,
       JournalIndex copiedBlocks,
       Supplier<@Nullable LedgerHead> ledgerHead) {
+    this.name = name;
+    this.isServed = isServed;
     this.copiedBlocks = copiedBlocks;
     this.loop = loop;
     this.journal = journal;
     this.ledgerHead = ledgerHead;
   }
 
-  /** Does nothing if an earlier process has finished the backfill. */
+  /** Does nothing if an earlier process has finished the backfill {@code name}. */
   public static void start(
       EventLoop loop,
       ReleaseJournal journal,
+      String name,
       Map<Integer, WatchtowerClient> clientsByZone,
+      IntPredicate isServed,
       Supplier<@Nullable LedgerHead> ledgerHead) {
-    if (journal.needsBackfill()) {
+    if (journal.needsBackfill(name)) {
       journal.indexBackfill(
           copiedBlocks -> {
-            JournalBackfill backfill = new JournalBackfill(loop, journal, copiedBlocks, ledgerHead);
+            JournalBackfill backfill =
+                new JournalBackfill(loop, journal, name, isServed, copiedBlocks, ledgerHead);
             clientsByZone.forEach(
                 (zone, client) ->
                     backfill.cursors.add(new ZoneCursor(zone, client, loop.nanoTime())));
@@ -107,9 +117,10 @@ public final class JournalBackfill {
     cursors.removeIf(
         it ->
             it.lastHeight == 0
+                || !isServed.test(it.zone)
                 || (head != null && (!head.hasZone(it.zone) || head.isSealed(it.zone))));
     if (cursors.isEmpty() || journal.isBackfillFull()) {
-      journal.finishBackfill(() -> LOG.info("Copied the recent blocks into the journal"));
+      journal.finishBackfill(name, () -> LOG.info("Copied the recent blocks into the journal"));
       return;
     }
     // The zones share the size limit as in a leader's journal, so all reach back equally far.

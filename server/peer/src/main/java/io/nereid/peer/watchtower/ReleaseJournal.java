@@ -16,10 +16,13 @@ import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +37,8 @@ public final class ReleaseJournal {
   private static final long RETAINED_BYTES = 1L << 30;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
-  /** An empty file that is created at the end of the {@link JournalBackfill}. */
-  private static final String BACKFILLED_MARKER = "backfilled";
+  /** The name of a {@link JournalBackfill}, and of the empty file that it creates at its end. */
+  public static final String INITIAL_BACKFILL = "backfilled";
 
   /** Bounds the memory of the blocks that the replicas retain until the journal has synced them. */
   private static final long MAX_AWAITED_BYTES = 16 << 20;
@@ -44,9 +47,11 @@ public final class ReleaseJournal {
   private static final Duration FLUSH_DELAY = Duration.ofMillis(50);
 
   private final Environment environment;
+  private final Topology topology;
   private final Disk directory;
   private final Disk backfillDirectory;
   private final RecordLog log;
+  private final Set<String> finishedBackfills;
 
   /** Separate, since its newest blocks come first and would be the first that the log deletes. */
   private final RecordLog backfillLog;
@@ -59,9 +64,10 @@ public final class ReleaseJournal {
   /** Owned by the running read. */
   private final List<JournalIndex> indexes;
 
-  /** Opens the journal of the local group replica, and serves it to the watchtowers. Blocks. */
+  /** Opens the journal of the local group replica. Blocks. */
   public ReleaseJournal(Environment environment, Hash networkId, Topology topology) {
     this.environment = environment;
+    this.topology = topology;
     int firstZone = environment.network().getLocalNode().zone();
     FileIdentity identity = new FileIdentity(networkId, "zone-" + firstZone + "/released");
     this.directory = environment.disk().openDirectory("released");
@@ -69,16 +75,22 @@ public final class ReleaseJournal {
     this.log = openLog(directory, identity);
     this.backfillLog = openLog(backfillDirectory, identity.resolve("backfill"));
     this.indexes = List.of(new JournalIndex(log), new JournalIndex(backfillLog));
-    for (int zone : topology.getGroup(firstZone)) {
-      Network network = environment.network().getZoneView(zone);
-      network.subscribe(
-          BlockTopics.REQUESTS,
-          (sender, request) -> {
-            if (request.zone() == zone && topology.getWatchtowers(zone).contains(sender)) {
-              serveRequest(network, sender, request);
-            }
-          });
-    }
+    this.finishedBackfills =
+        directory.listFiles().stream()
+            .filter(name -> name.startsWith(INITIAL_BACKFILL))
+            .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Serves the blocks of {@code zone} to its watchtowers. */
+  public void serveZone(int zone) {
+    Network network = environment.network().getZoneView(zone);
+    network.subscribe(
+        BlockTopics.REQUESTS,
+        (sender, request) -> {
+          if (request.zone() == zone && topology.getWatchtowers(zone).contains(sender)) {
+            serveRequest(network, sender, request);
+          }
+        });
   }
 
   private RecordLog openLog(Disk logDirectory, FileIdentity identity) {
@@ -88,7 +100,9 @@ public final class ReleaseJournal {
       LOG.warn(
           "Discarded the journal of released blocks, which the watchtowers hold: {}",
           e.getMessage());
-      directory.delete(BACKFILLED_MARKER);
+      directory.listFiles().stream()
+          .filter(name -> name.startsWith(INITIAL_BACKFILL))
+          .forEach(directory::delete);
       directory.syncDirectory();
       // The next backfill needs the space for the newer blocks that are lost here.
       backfillDirectory.listFiles().forEach(backfillDirectory::delete);
@@ -97,9 +111,8 @@ public final class ReleaseJournal {
     }
   }
 
-  /** Blocks. */
-  boolean needsBackfill() {
-    return !directory.listFiles().contains(BACKFILLED_MARKER);
+  public boolean needsBackfill(String name) {
+    return !finishedBackfills.contains(name);
   }
 
   /** Passes an index of the blocks that earlier processes have backfilled to {@code callback}. */
@@ -121,15 +134,18 @@ public final class ReleaseJournal {
     backfillLog.flush(onDurable);
   }
 
-  void finishBackfill(Runnable onDurable) {
+  void finishBackfill(String name, Runnable onDurable) {
     environment
         .loop()
         .runBlocking(
             () -> {
-              directory.open(BACKFILLED_MARKER).close();
+              directory.open(name).close();
               directory.syncDirectory();
             },
-            onDurable);
+            () -> {
+              finishedBackfills.add(name);
+              onDurable.run();
+            });
   }
 
   /**

@@ -82,6 +82,7 @@ public final class GroupApi implements Clients {
   private final Map<Integer, Term> terms = new TreeMap<>();
   private final AtomicInteger unreadWeight = new AtomicInteger();
   private Cancellable timer = () -> {};
+  private boolean isStarted;
 
   /** Must precede the client loop's first request. {@code replica} is of the group's first zone. */
   public GroupApi(Environment replica, ClientEnvironment env, Genesis genesis, Topology topology) {
@@ -94,17 +95,33 @@ public final class GroupApi implements Clients {
     env.router().setFallback((exchange, _) -> relay.forwardExchange(exchange));
   }
 
-  /** Adds the routes of one zone. Must precede the client loop's first request. */
-  public void serveZone(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+  /** From now on the client loop may run, and only it may change its routes. */
+  public void finishStart() {
+    isStarted = true;
+  }
+
+  /** Adds the routes of one zone. {@code moveRedirect} names the group that has it, if another. */
+  public void serveZone(
+      ZoneContext context,
+      Supplier<@Nullable Replica> currentReplica,
+      Supplier<@Nullable ApiError> moveRedirect) {
+    new StatusApi(context, currentReplica).addRoutes();
+    LeaderCalls calls = new LeaderCalls(context, currentReplica, moveRedirect);
+    if (isStarted) {
+      relay.runOnClientLoop(() -> addClientRoutes(context, calls));
+    } else {
+      addClientRoutes(context, calls);
+    }
+  }
+
+  private void addClientRoutes(ZoneContext context, LeaderCalls calls) {
     int zone = context.getZone();
     Router router =
         zone == env.network().getLocalNode().zone()
             ? env.router()
             : env.router().createChild(Topology.getPathPrefix(zone));
-    LeaderCalls calls = new LeaderCalls(context, currentReplica);
     new ZoneApi(context, env.loop(), relay, calls, () -> sessions.findFeed(zone))
         .addRoutes(router, sessions.getEndpoint().createService(zone, router), authorizer);
-    new StatusApi(context, currentReplica).addRoutes();
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneReads;
 import io.nereid.zone.replica.Replica;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,8 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class LeaderCalls implements ChannelHistory {
   private final ZoneContext context;
   private final Supplier<@Nullable Replica> currentReplica;
+  private final Supplier<@Nullable ApiError> moveRedirect;
 
-  LeaderCalls(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
+  LeaderCalls(
+      ZoneContext context,
+      Supplier<@Nullable Replica> currentReplica,
+      Supplier<@Nullable ApiError> moveRedirect) {
+    this.moveRedirect = moveRedirect;
     this.context = context;
     this.currentReplica = currentReplica;
   }
@@ -93,8 +99,10 @@ final class LeaderCalls implements ChannelHistory {
     Replica replica = currentReplica.get();
     if (replica == null) {
       throw new ApiException(
-          ApiError.ofRetryable(
-              ErrorCode.NOT_LEADER, "this replica does not hold the zone's current key", 200));
+          Objects.requireNonNullElse(
+              moveRedirect.get(),
+              ApiError.ofRetryable(
+                  ErrorCode.NOT_LEADER, "this replica does not hold the zone's current key", 200)));
     }
     Leader leader = replica.getLeader();
     if (leader == null) {

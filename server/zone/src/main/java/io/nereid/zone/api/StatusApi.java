@@ -16,6 +16,7 @@ import io.nereid.zone.replica.Replica;
 import io.nereid.zone.state.ChainHead;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -112,7 +113,20 @@ final class StatusApi {
   }
 
   private void addGauge(String name, String help, ToLongFunction<ReplicaStatus> value) {
-    context.env().metrics().registerGauge(name, help, () -> value.applyAsLong(getStatus()));
+    context
+        .env()
+        .metrics()
+        .registerGaugeWhile(this::isExported, name, help, () -> value.applyAsLong(getStatus()));
+  }
+
+  /** A group reports a zone that has moved, or is moving, only while it has the state. */
+  private boolean isExported() {
+    Replica replica = currentReplica.get();
+    return (replica != null && replica.getMachine() != null)
+        || context
+            .getNewestTopology()
+            .listServingGroups(context.getZone())
+            .equals(List.of(context.routes().getFirstZone()));
   }
 
   private ReplicaStatus getStatus() {

@@ -60,6 +60,10 @@ public final class RouteMonitor {
         .toList();
   }
 
+  public int getFirstZone() {
+    return network.getLocalNode().zone();
+  }
+
   public void startHeartbeats(BooleanSupplier isLeader) {
     if (topology.getZoneCount() > 1) {
       Runnable task = () -> sendHeartbeats(isLeader.getAsBoolean());

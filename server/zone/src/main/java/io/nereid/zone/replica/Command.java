@@ -40,4 +40,8 @@ sealed interface Command {
   /** The encoding of an {@link Execute}. */
   @Variant(5)
   record CompressedExecute(Compressed execute) implements Command {}
+
+  /** A step of the move {@code number} of {@code zone}. */
+  @Variant(7)
+  record Move(int zone, long number, MoveStep step) implements Command {}
 }

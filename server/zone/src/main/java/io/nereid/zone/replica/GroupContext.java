@@ -17,7 +17,6 @@ import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.leader.ZoneMetrics;
 import io.nereid.zone.leader.ZoneOptions;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,8 @@ public record GroupContext(
     RegistryStore registryStore,
     Keyring keyring,
     ServerLatency server,
-    List<ZoneContext> zones) {
+    ReleaseJournal journal,
+    ZoneContexts contexts) {
 
   public static GroupContext create(
       Environment env,
@@ -45,45 +45,86 @@ public record GroupContext(
       Supplier<Permissions> permissions,
       ServerLatency server,
       Clients clients) {
-    List<Integer> zones = topology.getGroup(env.network().getLocalNode().zone());
+    int firstZone = env.network().getLocalNode().zone();
     LedgerClient ledger = new LedgerClient(env, genesis);
     RegistryStore registryStore = new RegistryStore(env, genesis);
     Map<Integer, NodeId> peerLeaders = new HashMap<>();
-
     ReleaseJournal journal = new ReleaseJournal(env, genesis.computeNetworkId(), topology);
     RouteMonitor routes = new RouteMonitor(env, topology);
-    List<ZoneContext> contexts = new ArrayList<>();
-    for (int zone : zones) {
-      Environment zoneEnv = zones.size() == 1 ? env : createZoneEnvironment(env, zone);
-      contexts.add(
-          new ZoneContext(
-              zoneEnv,
-              genesis,
-              topology,
-              options,
-              ledger,
-              registryStore,
-              new WatchtowerClient(zoneEnv, topology, journal),
-              new ZoneMetrics(zoneEnv.metrics()),
-              peerLeaders,
-              clients,
-              permissions,
-              routes));
-    }
-    Map<Integer, WatchtowerClient> watchtowers = new TreeMap<>();
-    contexts.forEach(context -> watchtowers.put(context.getZone(), context.watchtowers()));
-    JournalBackfill.start(env.loop(), journal, watchtowers, ledger::getHead);
+    ZoneContexts contexts =
+        new ZoneContexts(
+            zone -> {
+              Environment zoneEnv =
+                  topology.groups() == null ? env : createZoneEnvironment(env, zone);
+              journal.serveZone(zone);
+              return new ZoneContext(
+                  zoneEnv,
+                  genesis,
+                  topology,
+                  options,
+                  ledger,
+                  registryStore,
+                  new WatchtowerClient(zoneEnv, topology, journal),
+                  new ZoneMetrics(zoneEnv.metrics()),
+                  peerLeaders,
+                  clients,
+                  permissions,
+                  routes);
+            });
+    contexts.getContext(firstZone);
+    Supplier<List<Integer>> zones =
+        () ->
+            env.network().getTopology(topology).getGroup(firstZone).stream()
+                .filter(zone -> zone < topology.getZoneCount())
+                .toList();
     Keyring keyring = new Keyring(genesis, registryStore.getHead(), zones, keys);
-    return new GroupContext(
-        env, genesis, topology, options, ledger, registryStore, keyring, server, contexts);
+    GroupContext group =
+        new GroupContext(
+            env,
+            genesis,
+            topology,
+            options,
+            ledger,
+            registryStore,
+            keyring,
+            server,
+            journal,
+            contexts);
+    group.startBackfill(ReleaseJournal.INITIAL_BACKFILL, group.listInitialZones());
+    return group;
   }
 
   public int getFirstZone() {
-    return zones.getFirst().getZone();
+    return env.network().getLocalNode().zone();
   }
 
-  public List<Integer> listZones() {
-    return zones.stream().map(ZoneContext::getZone).toList();
+  public ZoneContext getFirstContext() {
+    return contexts.getContext(getFirstZone());
+  }
+
+  /** Returns the zones with which the group's first log started. They name all its logs. */
+  public List<Integer> listInitialZones() {
+    return topology.listInitialZones(getFirstZone());
+  }
+
+  /** Returns the zones that the group may serve by the newest topology. */
+  public List<Integer> listServedZones() {
+    return env.network().getTopology(topology).listServedZones(getFirstZone()).stream()
+        .filter(zone -> zone < topology.getZoneCount())
+        .toList();
+  }
+
+  /** Copies the recent blocks of {@code zones} into the journal, once for each {@code name}. */
+  void startBackfill(String name, List<Integer> zones) {
+    Map<Integer, WatchtowerClient> watchtowers = new TreeMap<>();
+    zones.forEach(zone -> watchtowers.put(zone, contexts.getContext(zone).watchtowers()));
+    JournalBackfill.start(
+        env.loop(),
+        journal,
+        name,
+        watchtowers,
+        zone -> listServedZones().contains(zone),
+        ledger::getHead);
   }
 
   private static Environment createZoneEnvironment(Environment env, int zone) {

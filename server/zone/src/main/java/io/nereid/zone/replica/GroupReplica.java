@@ -1,5 +1,6 @@
 package io.nereid.zone.replica;
 
+import io.nereid.peer.watchtower.ReleaseJournal;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Encoder;
@@ -15,11 +16,11 @@ import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.BatchLog;
 import io.nereid.zone.leader.GroupLeader;
-import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.BatchV1;
 import io.nereid.zone.state.BatchV2;
 import io.nereid.zone.state.ZoneBatch;
 import io.nereid.zone.state.ZoneStateMachine;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a group's log, which passes each entry to its zones. Owned by the event loop. */
@@ -39,6 +41,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   private final Consumer<GroupReplica> onDiscarded;
   private final ReplicatedLog log;
   private final BatchClock clock;
+  private final List<Integer> initialZones;
   private final Map<Integer, Replica> zones = new LinkedHashMap<>();
 
   private final ProposalQueue proposals;
@@ -48,6 +51,9 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   private final BackgroundHasher hasher;
 
+  /** By zone, the move whose journal backfill has started. */
+  private final Map<Integer, Long> backfilledMoves = new HashMap<>();
+
   /** {@code onDiscarded} must replace this replica, which has stopped, with a new one. */
   public GroupReplica(GroupContext group, int logGeneration, Consumer<GroupReplica> onDiscarded) {
     Compressed.loadLibrary();
@@ -55,14 +61,17 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     this.logGeneration = logGeneration;
     this.onDiscarded = onDiscarded;
     clock = new BatchClock(group.env().loop(), group.ledger(), isLedgerOnReplicaHost(group));
-    for (ZoneContext context : group.zones()) {
-      zones.put(context.getZone(), new Replica(context, group.keyring(), this, logGeneration));
-    }
+    initialZones = group.listInitialZones();
+    initialZones.forEach(this::getZone);
+    group.listServedZones().forEach(this::getZone);
+
     Environment env = group.env();
     String directoryName = "generation-" + logGeneration;
     Disk directory = env.disk().openDirectory(directoryName);
     String zoneNames =
-        zones.keySet().stream().map(String::valueOf).collect(Collectors.joining(","));
+        initialZones.isEmpty()
+            ? group.getFirstZone() + "-moved"
+            : initialZones.stream().map(String::valueOf).collect(Collectors.joining(","));
     log =
         RaftLog.start(
             new Environment(env.loop(), env.network(), directory, env.router(), env.metrics()),
@@ -77,6 +86,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     if (preferredLeader != null) {
       log.setPreferredLeader(preferredLeader);
     }
+    env.network().subscribe(MoveMessage.TOPIC, this::onMoveMessage);
   }
 
   private static boolean isLedgerOnReplicaHost(GroupContext group) {
@@ -101,8 +111,83 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     return term;
   }
 
+  public @Nullable Replica findZone(int zone) {
+    return zones.get(zone);
+  }
+
+  /** Returns a replica without a state for a zone that the log has never held. */
   public Replica getZone(int zone) {
-    return Objects.requireNonNull(zones.get(zone), () -> "the group has no zone " + zone);
+    Replica replica = zones.get(zone);
+    if (replica == null) {
+      boolean hasInitialState = logGeneration == 0 && initialZones.contains(zone);
+      replica =
+          new Replica(group.contexts().getContext(zone), group.keyring(), this, hasInitialState);
+      zones.put(zone, replica);
+      if (term != null) {
+        replica.startTerm(term);
+      }
+    }
+    return replica;
+  }
+
+  /** Returns the zones of the log's state, in an order that is the same on every replica. */
+  private List<LoggedZone> listLoggedZones() {
+    return Stream.concat(
+            initialZones.stream(),
+            zones.keySet().stream()
+                .filter(
+                    zone ->
+                        !initialZones.contains(zone) && getZone(zone).getLoggedZone().hasContent())
+                .sorted())
+        .map(zone -> getZone(zone).getLoggedZone())
+        .toList();
+  }
+
+  /** Follows the topology's groups and its move. Must run periodically. */
+  public void followTopology() {
+    List<Integer> servedZones = group.listServedZones();
+    servedZones.forEach(this::getZone);
+    Topology topology = group.getFirstContext().getNewestTopology();
+    List<Integer> ownZones = topology.getGroup(getFirstZone());
+    zones.forEach(
+        (zone, replica) -> {
+          replica.followTopology(servedZones.contains(zone));
+          // After the move, the watchtowers ask only this group's journals for the zone's blocks.
+          long number = replica.getMoveNumber();
+          if (log.isCaughtUp()
+              && replica.getMachine() != null
+              && ownZones.contains(zone)
+              && (number > 0 || !initialZones.contains(zone) || topology.findMove(zone) != null)
+              && !Objects.equals(backfilledMoves.put(zone, number), number)) {
+            group.startBackfill(getBackfillName(zone), List.of(zone));
+          }
+        });
+  }
+
+  /** Returns whether the journal has the recent blocks of {@code zone}, which has moved in. */
+  public boolean isBackfilled(int zone) {
+    return backfilledMoves.containsKey(zone)
+        && !group.journal().needsBackfill(getBackfillName(zone));
+  }
+
+  private String getBackfillName(int zone) {
+    return ReleaseJournal.INITIAL_BACKFILL + "-" + zone + "-" + getZone(zone).getMoveNumber();
+  }
+
+  void sendToGroup(int firstZone, MoveMessage message) {
+    NodeId.listReplicas(firstZone)
+        .forEach(replica -> group.env().network().send(replica, MoveMessage.TOPIC, message));
+  }
+
+  int getFirstZone() {
+    return group.getFirstZone();
+  }
+
+  private void onMoveMessage(NodeId sender, MoveMessage message) {
+    Replica zone = zones.get(message.zone());
+    if (zone != null && sender.role() == NodeId.Role.ZONE) {
+      zone.onMoveMessage(sender.zone(), message);
+    }
   }
 
   public void onLedgerHead(LedgerHead head) {
@@ -133,8 +218,8 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
     proposals.proposeBatches(batches, onApplied);
   }
 
-  void proposeChunk(Command.LoadChunk chunk, Runnable onApplied) {
-    proposals.proposeCommand(chunk, onApplied);
+  void proposeCommand(Command command, Runnable onApplied) {
+    proposals.proposeCommand(command, onApplied);
   }
 
   @Override
@@ -175,7 +260,11 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
       }
       case Command.CompressedExecute(Compressed execute) ->
           applyCommand(EXECUTE.decode(execute.decompress()));
-      case Command.LoadChunk chunk -> getZone(chunk.zone()).loadChunk(chunk);
+      case Command.LoadChunk chunk -> {
+        getZone(chunk.zone()).clearConflict();
+        getZone(chunk.zone()).getLoggedZone().loadChunk(chunk);
+      }
+      case Command.Move move -> getZone(move.zone()).applyMoveStep(move.number(), move.step());
       case Command.ExecuteV2(List<BatchV2> batches) ->
           applyCommand(new Command.Execute(batches.stream().map(BatchV2::toZoneBatch).toList()));
       case Command.ExecuteV1(BatchV1 batch) ->
@@ -193,7 +282,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   public Hash computeDigest() {
     return Domain.hashUntagged(
         out -> {
-          for (Replica zone : zones.values()) {
+          for (LoggedZone zone : listLoggedZones()) {
             zone.computeDigest(ZoneStateMachine::computeDigest)
                 .writeTo(out.writeInt(zone.getGeneration()));
           }
@@ -203,7 +292,7 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
   @Override
   public Hash computeFingerprint() {
     Encoder out = new Encoder();
-    for (Replica zone : zones.values()) {
+    for (LoggedZone zone : listLoggedZones()) {
       zone.computeDigest(ZoneStateMachine::computeFingerprint)
           .writeTo(out.writeInt(zone.getGeneration()));
     }
@@ -217,23 +306,28 @@ public final class GroupReplica implements ReplicatedLog.StateMachine, BatchLog 
 
   @Override
   public ReplicatedLog.Snapshot takeSnapshot() {
-    List<GroupSnapshot.Part> parts = zones.values().stream().map(Replica::takeSnapshot).toList();
+    List<GroupSnapshot.Part> parts =
+        listLoggedZones().stream().map(LoggedZone::takeSnapshot).toList();
     return sink -> GroupSnapshot.write(parts, sink);
   }
 
   @Override
   public void restoreSnapshot(Iterator<byte[]> chunks) {
-    zones.values().forEach(Replica::clearState);
+    for (Replica zone : zones.values()) {
+      zone.clearConflict();
+      zone.getLoggedZone().clear();
+    }
     GroupSnapshot.read(
         chunks,
         group.getFirstZone(),
         logGeneration,
-        (header, zoneChunks) -> getZone(header.zone()).restoreSnapshot(header, zoneChunks));
+        (header, zoneChunks) ->
+            getZone(header.zone()).getLoggedZone().restoreSnapshot(header, zoneChunks));
   }
 
   @Override
   public void onLeadershipGained() {
-    GroupLeader leader = new GroupLeader(group.zones().getFirst(), this);
+    GroupLeader leader = new GroupLeader(group.getFirstContext(), this);
     term = leader;
     zones.values().forEach(zone -> zone.startTerm(leader));
   }

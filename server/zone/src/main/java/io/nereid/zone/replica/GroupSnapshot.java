@@ -12,20 +12,33 @@ import org.jspecify.annotations.Nullable;
 
 /** The layout of a log's snapshot: a manifest, then the compressed chunks of each zone. */
 final class GroupSnapshot {
-  /** Whether a zone's chunks are a whole state, or the first chunks of one. */
+  /** Whether a zone's chunks are a whole state, the first chunks of one, or a {@link ZoneCopy}. */
   enum Stage {
     LOADING,
-    RUNNING
+    RUNNING,
+    COPYING
   }
 
   /** One zone's part, whose {@code chunks} are read on another thread before {@code onClose}. */
   record Part(
-      int zone, int generation, Stage stage, Hash digest, List<byte[]> chunks, Runnable onClose) {}
+      int zone,
+      int generation,
+      Stage stage,
+      Hash digest,
+      @Nullable MoveRecord move,
+      List<byte[]> chunks,
+      Runnable onClose) {}
 
   /**
    * @param digest that of the zone's state; null in the formats whose chunks are not compressed
    */
-  record PartHeader(int zone, int generation, Stage stage, int chunkCount, @Nullable Hash digest) {}
+  record PartHeader(
+      int zone,
+      int generation,
+      Stage stage,
+      int chunkCount,
+      @Nullable Hash digest,
+      @Nullable MoveRecord move) {}
 
   private record Manifest(List<PartHeader> parts) {}
 
@@ -42,7 +55,8 @@ final class GroupSnapshot {
           parts.stream()
               .map(
                   it ->
-                      new PartHeader(it.zone, it.generation, it.stage, it.chunks.size(), it.digest))
+                      new PartHeader(
+                          it.zone, it.generation, it.stage, it.chunks.size(), it.digest, it.move))
               .toList();
       sink.accept(createCodec(0, 0).encode(new Manifest(headers)));
       parts.forEach(
@@ -80,7 +94,7 @@ final class GroupSnapshot {
                   return new Manifest(
                       List.of(
                           new PartHeader(
-                              firstZone, logGeneration, stage, Integer.MAX_VALUE, null)));
+                              firstZone, logGeneration, stage, Integer.MAX_VALUE, null, null)));
                 },
                 2,
                 in ->
@@ -89,7 +103,12 @@ final class GroupSnapshot {
                             .map(
                                 it ->
                                     new PartHeader(
-                                        it.zone, it.generation, it.stage, it.chunkCount, null))
+                                        it.zone,
+                                        it.generation,
+                                        it.stage,
+                                        it.chunkCount,
+                                        null,
+                                        null))
                             .toList())));
   }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +20,7 @@ public final class Keyring {
 
   private record KeyId(int zone, int generation) {}
 
-  private final List<Integer> zones;
+  private final Supplier<List<Integer>> zones;
   private final ZoneKeys source;
 
   /** An empty value is a missing key, which is looked up again at the next ledger block. */
@@ -27,7 +28,11 @@ public final class Keyring {
 
   private KeyRegistry registry;
 
-  Keyring(Genesis genesis, @Nullable LedgerHead storedHead, List<Integer> zones, ZoneKeys source) {
+  Keyring(
+      Genesis genesis,
+      @Nullable LedgerHead storedHead,
+      Supplier<List<Integer>> zones,
+      ZoneKeys source) {
     this.zones = zones;
     this.source = source;
     registry = storedHead == null ? KeyRegistry.fromGenesis(genesis) : storedHead.toRegistry();
@@ -38,7 +43,7 @@ public final class Keyring {
     registry = head.toRegistry();
     keys.values().removeIf(Optional::isEmpty);
     int logGeneration = 0;
-    for (int zone : zones) {
+    for (int zone : zones.get()) {
       int generation = getRegisteredGeneration(zone);
       ReplicaKey key = findKey(zone, generation);
       if (key == null) {
@@ -48,6 +53,11 @@ public final class Keyring {
       }
     }
     return logGeneration;
+  }
+
+  /** Reads the keys of {@code zone} again, since a move replaces or deletes their files. */
+  void forgetKeys(int zone) {
+    keys.keySet().removeIf(id -> id.zone == zone);
   }
 
   /** Returns the newest generation that this replica has seen on the ledger. */

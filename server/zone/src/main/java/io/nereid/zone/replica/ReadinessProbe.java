@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -37,20 +39,29 @@ public final class ReadinessProbe {
   private final RouteMonitor routes;
   private final EventLoop loop;
   private final Supplier<GroupReplica> currentReplica;
-  private final List<ZoneProbe> probes;
+  private final Map<Integer, ZoneProbe> probesByZone = new HashMap<>();
   private final long ledgerTimeoutNanos;
   private final Deque<Integer> followerRouteScores = new ArrayDeque<>();
   private long lastHeadNanos;
 
   private ReadinessProbe(GroupContext group, Supplier<GroupReplica> currentReplica) {
     this.group = group;
-    this.routes = group.zones().getFirst().routes();
+    this.routes = group.getFirstContext().routes();
     this.loop = group.env().loop();
     this.currentReplica = currentReplica;
     ledgerTimeoutNanos = PERIOD.plusMillis(2L * group.genesis().blockIntervalMillis()).toNanos();
     // The ledger counts as unreachable until its first head.
     lastHeadNanos = loop.nanoTime() - ledgerTimeoutNanos;
-    probes = group.zones().stream().map(ZoneProbe::new).toList();
+    listProbes();
+  }
+
+  private List<ZoneProbe> listProbes() {
+    return group.listServedZones().stream()
+        .map(
+            zone ->
+                probesByZone.computeIfAbsent(
+                    zone, _ -> new ZoneProbe(group.contexts().getContext(zone))))
+        .toList();
   }
 
   public static void start(GroupContext group, Supplier<GroupReplica> currentReplica) {
@@ -62,6 +73,7 @@ public final class ReadinessProbe {
 
   private void queryWatchtowers() {
     GroupReplica replica = currentReplica.get();
+    List<ZoneProbe> probes = listProbes();
     int[] remainingCount = {probes.size()};
     for (ZoneProbe probe : probes) {
       probe.queryWatchtowers(
@@ -90,7 +102,7 @@ public final class ReadinessProbe {
   /** A payment needs a route to its gateway and one to its other group, so the counts multiply. */
   private int scoreRoutes(boolean isLeader) {
     Duration timeout = isLeader ? LEADER_ROUTE_TIMEOUT : RouteMonitor.ROUTE_TIMEOUT;
-    int gatewayCount = group.zones().getFirst().clients().countHeardGateways(timeout);
+    int gatewayCount = group.getFirstContext().clients().countHeardGateways(timeout);
     int score = (1 + gatewayCount) * (1 + routes.countReachableLeaders(timeout, isLeader));
     return Math.min(score, (1 << ROUTE_SCORE_BITS) - 1);
   }
@@ -106,7 +118,7 @@ public final class ReadinessProbe {
                         it.disqualifying() && !it.check().equals(HealthCheck.DIVERGED.getLabel()));
     return isDisqualified || loop.nanoTime() - lastHeadNanos >= ledgerTimeoutNanos + graceNanos
         ? 0
-        : (int) probes.stream().filter(probe -> probe.isReady(graceNanos)).count();
+        : (int) listProbes().stream().filter(probe -> probe.isReady(graceNanos)).count();
   }
 
   private final class ZoneProbe {

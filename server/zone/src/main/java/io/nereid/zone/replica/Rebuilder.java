@@ -165,7 +165,7 @@ final class Rebuilder {
   }
 
   /** A wrong snapshot can break any invariant of the state machine, or any decoder. */
-  private static Optional<String> findFailure(Runnable step) {
+  static Optional<String> findFailure(Runnable step) {
     try {
       step.run();
       return Optional.empty();

@@ -9,19 +9,20 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.ScopedLoop;
-import io.nereid.runtime.disk.CorruptDataException;
-import io.nereid.runtime.disk.ForeignDataException;
+import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.leader.GroupLeader;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
+import io.nereid.zone.replica.MoveRecord.Handover;
+import io.nereid.zone.replica.MoveRecord.Phase;
 import io.nereid.zone.state.Batch;
-import io.nereid.zone.state.ZoneSnapshot;
+import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,13 +38,7 @@ public final class Replica {
   private final Keyring keyring;
   private final GroupReplica group;
   private final ContinuityCheck continuity;
-  private final List<byte[]> loadedChunks = new ArrayList<>();
-
-  /** The key generation of {@link #machine}, or of {@link #loadedChunks}. */
-  private int generation;
-
-  /** Null until a rebuilt zone's first state is loaded. */
-  private @Nullable ZoneStateMachine machine;
+  private final LoggedZone logged;
 
   /** Non-null while the group replica leads. */
   private @Nullable GroupLeader groupLeader;
@@ -61,18 +56,29 @@ public final class Replica {
   /** Why this replica did not sign when it last led, until another leader makes progress. */
   private @Nullable String chainConflict;
 
-  Replica(ZoneContext context, Keyring keyring, GroupReplica group, int logGeneration) {
+  /** Non-null while the attempt copies the zone into the log. */
+  private @Nullable MoveTarget moveTarget;
+
+  /** Non-null while the attempt stores the zone's last blocks. */
+  private @Nullable LastBlocks lastBlocks;
+
+  /** A step that ends the state is in the log, so no batch may follow. */
+  private boolean isEndProposed;
+
+  /** The topology's move of this zone when its keys were last read. */
+  private @Nullable ZoneMove knownMove;
+
+  Replica(ZoneContext context, Keyring keyring, GroupReplica group, boolean hasInitialState) {
     this.context = context;
     this.keyring = keyring;
     this.group = group;
     this.continuity = new ContinuityCheck(context.env().network(), this::isContinuousAt);
-    if (logGeneration == 0) {
-      loadState(ZoneSnapshot.createInitial(context.genesis(), context.getZone()));
-    }
+    logged =
+        new LoggedZone(context, group.getFirstZone(), group.getLogGeneration(), hasInitialState);
   }
 
   public int getGeneration() {
-    return generation;
+    return logged.getGeneration();
   }
 
   public ReplicatedLog getLog() {
@@ -81,7 +87,7 @@ public final class Replica {
 
   /** Returns null while there is no state, or only that of a replaced key. */
   public @Nullable ZoneStateMachine getMachine() {
-    return generation == getCurrentGeneration() ? machine : null;
+    return logged.getGeneration() == getCurrentGeneration() ? logged.getMachine() : null;
   }
 
   public @Nullable Leader getLeader() {
@@ -102,6 +108,10 @@ public final class Replica {
    * Returns the error for a request that needs the leader, with a hint if another replica leads.
    */
   public ApiError createNotLeaderError() {
+    ApiError redirect = findMoveRedirect();
+    if (redirect != null) {
+      return redirect;
+    }
     NodeId hint = findLogLeader();
     NodeId local = context.env().network().getLocalNode();
     String url =
@@ -115,6 +125,36 @@ public final class Replica {
         url == null ? 20 : 0,
         url,
         null);
+  }
+
+  /** Returns the error that names the other group of a move, unless this one has the zone. */
+  public @Nullable ApiError findMoveRedirect() {
+    Topology topology = context.getNewestTopology();
+    List<Integer> groups = topology.listServingGroups(context.getZone());
+    int other = groups.getFirst() == group.getFirstZone() ? groups.getLast() : groups.getFirst();
+    if (other == group.getFirstZone()
+        || (getMachine() != null && !isEndProposed && !logged.hasPhase(Phase.HANDING_OVER))) {
+      return null;
+    }
+    NodeId replica = context.peerLeaders().getOrDefault(other, NodeId.ofReplica(other, 0));
+    return new ApiError(
+        ErrorCode.NOT_LEADER,
+        "zone " + context.getZone() + " is in the group of zone " + other,
+        false,
+        20,
+        topology.getZoneUrl(replica, context.getZone()),
+        null);
+  }
+
+  /** Returns the number of the log's last move of this zone, or 0. */
+  public long getMoveNumber() {
+    return logged.getMoveNumber();
+  }
+
+  /** Returns that move's phase in lower case, or null. */
+  public @Nullable String describeMovePhase() {
+    MoveRecord move = logged.getMove();
+    return move == null ? null : move.phase().name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns why this replica's state is not to be trusted, or null. */
@@ -145,6 +185,7 @@ public final class Replica {
 
   /** Shows the ledger the header of the state's epoch, and returns false if there is none. */
   boolean reportEpochHeader() {
+    ZoneStateMachine machine = logged.getMachine();
     SignedLedgerHeader stored = machine == null ? null : machine.getEpochHeader();
     if (stored != null) {
       context.ledger().reportStoredHeader(stored);
@@ -154,6 +195,7 @@ public final class Replica {
 
   void endTerm() {
     groupLeader = null;
+    isEndProposed = false;
     stopAttempt();
   }
 
@@ -164,14 +206,17 @@ public final class Replica {
   }
 
   void executeBatch(int batchGeneration, Batch batch) {
-    if (machine == null || batchGeneration != generation) {
+    ZoneStateMachine machine = logged.getMachine();
+    if (machine == null
+        || batchGeneration != logged.getGeneration()
+        || logged.hasPhase(Phase.HANDING_OVER)) {
       throw new IllegalStateException(
           "a batch of zone %d has the generation %d, but no such state is loaded"
               .formatted(context.getZone(), batchGeneration));
     } else if (leader != null) {
       leader.applyProposal();
     } else {
-      requireOwnNetwork(batch.epochHeader());
+      logged.requireOwnNetwork(batch.epochHeader());
       chainConflict = null;
       machine.execute(batch);
     }
@@ -180,84 +225,132 @@ public final class Replica {
     }
   }
 
+  LoggedZone getLoggedZone() {
+    return logged;
+  }
+
+  /** Precedes a snapshot or a rebuild, which replaces the state. */
+  void clearConflict() {
+    chainConflict = null;
+  }
+
+  void applyMoveStep(long number, MoveStep step) {
+    MoveRecord prior = logged.getMove();
+    logged.applyMoveStep(number, step);
+    isEndProposed &= !(step instanceof MoveStep.HandOver || step instanceof MoveStep.Discard);
+    // The attempt that started a copy continues it.
+    if (!Objects.equals(prior, logged.getMove()) && !logged.hasPhase(Phase.COPYING)) {
+      chainConflict = null;
+      stopAttempt();
+      updateAttempt();
+    }
+  }
+
   List<Runnable> takeDeferredWork() {
+    ZoneStateMachine machine = logged.getMachine();
     return machine == null ? List.of() : machine.takeDeferredWork();
   }
 
-  void loadChunk(Command.LoadChunk chunk) {
-    if (chunk.index() == 0) {
-      clearState();
-      generation = chunk.generation();
-    }
-    loadedChunks.add(chunk.chunk().array());
-    if (loadedChunks.size() == chunk.count()) {
-      // A snapshot of the partly loaded state may still be reading the original arrays.
-      loadState(ZoneSnapshot.fromChunks(loadedChunks.stream().map(byte[]::clone).iterator()));
-      loadedChunks.clear();
+  /** {@code senderGroup} is the first zone of the group whose certificate sent {@code message}. */
+  void onMoveMessage(int senderGroup, MoveMessage message) {
+    MoveRecord move = logged.getMove();
+    switch (message) {
+      case MoveMessage.Response(_, long number, Handover handover) -> {
+        if (moveTarget != null
+            && moveTarget.getMove().number() == number
+            && moveTarget.getMove().sourceGroup() == senderGroup) {
+          moveTarget.onHandover(handover);
+        }
+      }
+      case MoveMessage.Request(int zone, long number, boolean isReady) -> {
+        if (move != null && move.number() == number && move.targetGroup() == senderGroup) {
+          Handover handover = move.handover();
+          if (handover != null && logged.hasPhase(Phase.HANDED_OVER)) {
+            group.sendToGroup(senderGroup, new MoveMessage.Response(zone, number, handover));
+          }
+        } else if (isReady) {
+          proposeHandOver(number, senderGroup);
+        }
+      }
     }
   }
 
-  Hash computeDigest(Function<ZoneStateMachine, Hash> digestOf) {
-    return machine == null ? new Hash(0, 0, 0, loadedChunks.size()) : digestOf.apply(machine);
-  }
-
-  GroupSnapshot.Part takeSnapshot() {
-    int zone = context.getZone();
-    Hash digest = computeDigest(ZoneStateMachine::computeDigest);
-    if (machine == null) {
-      return new GroupSnapshot.Part(
-          zone,
-          generation,
-          GroupSnapshot.Stage.LOADING,
-          digest,
-          List.copyOf(loadedChunks),
-          () -> {});
+  private void proposeHandOver(long number, int targetGroup) {
+    ZoneStateMachine machine = logged.getMachine();
+    ZoneMove planned = findStartedMove();
+    if (leader != null
+        && !leader.isSealed()
+        && planned != null
+        && planned.number() == number
+        && context
+            .getNewestTopology()
+            .listServingGroups(context.getZone())
+            .equals(List.of(group.getFirstZone(), targetGroup))
+        && logged.acceptsHandOver(number, planned.generation())
+        && Objects.requireNonNull(machine).getState().getRules().isAtLeast(ExecutionRules.V4)) {
+      proposeEnd(number, new MoveStep.HandOver(logged.getGeneration(), targetGroup));
     }
-    ZoneSnapshot snapshot = machine.takeSnapshot();
-    return new GroupSnapshot.Part(
-        zone,
-        generation,
-        GroupSnapshot.Stage.RUNNING,
-        digest,
-        snapshot.toChunks(),
-        snapshot::close);
   }
 
-  void clearState() {
-    machine = null;
-    chainConflict = null;
-    loadedChunks.clear();
+  private void proposeEnd(long number, MoveStep step) {
+    isEndProposed = true;
+    stopAttempt();
+    proposeStep(number, step, () -> {});
   }
 
-  void restoreSnapshot(GroupSnapshot.PartHeader header, List<byte[]> chunks) {
-    generation = header.generation();
-    if (header.stage() == GroupSnapshot.Stage.RUNNING) {
-      requireOwnNetwork(loadState(ZoneSnapshot.fromChunks(chunks.iterator())).getEpochHeader());
-    } else {
-      loadedChunks.addAll(chunks);
+  private void proposeStep(long number, MoveStep step, Runnable onApplied) {
+    group.proposeCommand(new Command.Move(context.getZone(), number, step), onApplied);
+  }
+
+  /** Returns null unless the topology moves the current key, and every replica knows the steps. */
+  private @Nullable ZoneMove findStartedMove() {
+    ZoneMove planned = context.getNewestTopology().findMove(context.getZone());
+    return planned != null
+            && planned.started()
+            && planned.generation() == getCurrentGeneration()
+            && group.getRulesVersion() >= ExecutionRules.V4.getVersion()
+        ? planned
+        : null;
+  }
+
+  /** {@code isServed} is false if the topology lists the zone only in other groups. */
+  void followTopology(boolean isServed) {
+    ZoneStateMachine machine = logged.getMachine();
+    ZoneMove planned = context.getNewestTopology().findMove(context.getZone());
+    if (!Objects.equals(planned, knownMove)) {
+      knownMove = planned;
+      keyring.forgetKeys(context.getZone());
     }
-    Hash digest = computeDigest(ZoneStateMachine::computeDigest);
-    if (header.digest() != null && !header.digest().equals(digest)) {
-      throw new CorruptDataException(
-          "the snapshot of zone %d has the digest %s, expected %s"
-              .formatted(header.zone(), digest, header.digest()));
+    // A rebuild in another group has ended the move, and left a state or a copy here.
+    if (!isServed
+        && groupLeader != null
+        && !isEndProposed
+        && (machine != null || logged.getCopy() != null)
+        && logged.getGeneration() < getCurrentGeneration()
+        && group.getRulesVersion() >= ExecutionRules.V4.getVersion()) {
+      proposeEnd(getMoveNumber(), new MoveStep.Discard(getCurrentGeneration()));
+    } else if (planned != null || moveTarget != null) {
+      updateAttempt();
     }
   }
 
   private int getCurrentGeneration() {
-    return Math.max(generation, keyring.getRegisteredGeneration(context.getZone()));
+    return Math.max(logged.getGeneration(), keyring.getRegisteredGeneration(context.getZone()));
   }
 
-  private @Nullable SigningKey findCurrentKey() {
+  private @Nullable ReplicaKey findCurrentKey() {
     ReplicaKey key = keyring.findKey(context.getZone(), getCurrentGeneration());
-    return key == null || key.logGeneration() != group.getLogGeneration() ? null : key.signingKey();
+    return key == null || key.logGeneration() != group.getLogGeneration() ? null : key;
   }
 
   /** Stops signing with a replaced key, and starts toward leading with the current one. */
   void updateAttempt() {
     int current = getCurrentGeneration();
-    SigningKey key = findCurrentKey();
-    if (attemptedGeneration != current || key == null) {
+    ReplicaKey held = findCurrentKey();
+    ZoneMove incoming = findIncomingMove();
+    if (attemptedGeneration != current
+        || held == null
+        || (moveTarget != null && !moveTarget.getMove().equals(incoming))) {
       stopAttempt();
     }
     boolean needsRebuild = getMachine() == null;
@@ -266,14 +359,26 @@ public final class Replica {
     if (groupLeader == null
         || attempt != null
         || !keyring.isRegistered(context.getZone())
-        || key == null
-        || (needsRebuild && !isCutKnown)) {
+        || held == null
+        || isEndProposed
+        || (needsRebuild && incoming == null && !(isCutKnown && startsFromCut(held)))) {
       return;
     }
+    SigningKey key = held.signingKey();
     ScopedLoop scope = new ScopedLoop(context.env().loop());
     attempt = scope;
     attemptedGeneration = current;
-    if (needsRebuild) {
+    if (incoming != null) {
+      moveTarget =
+          new MoveTarget(
+              context,
+              scope,
+              incoming,
+              keyring.getCut(context.getZone(), current),
+              () -> getMoveNumber() == incoming.number() ? logged.getCopy() : null,
+              (step, onApplied) -> proposeStep(incoming.number(), step, onApplied));
+      moveTarget.start(request -> group.sendToGroup(incoming.sourceGroup(), request));
+    } else if (needsRebuild) {
       new Rebuilder(
               context,
               scope,
@@ -287,7 +392,35 @@ public final class Replica {
     }
   }
 
+  /** Returns the move that should copy the zone into this log, or null. */
+  private @Nullable ZoneMove findIncomingMove() {
+    ZoneMove planned = groupLeader == null ? null : findStartedMove();
+    ReplicaKey key = planned == null ? null : findCurrentKey();
+    return planned != null
+            && key != null
+            && key.isMoved()
+            && context.getNewestTopology().getGroup(context.getZone()).getFirst()
+                == group.getFirstZone()
+            && logged.acceptsCopy(planned.number(), planned.generation())
+        ? planned
+        : null;
+  }
+
+  /** A generation starts from its cut in one group, once. */
+  private boolean startsFromCut(ReplicaKey key) {
+    MoveRecord move = logged.getMove();
+    return !key.isMoved()
+        && (move == null
+            || logged.hasPhase(Phase.VOID)
+            || logged.getGeneration() < getCurrentGeneration());
+  }
+
   private void stopAttempt() {
+    moveTarget = null;
+    if (lastBlocks != null) {
+      lastBlocks.stop();
+      lastBlocks = null;
+    }
     if (attempt != null) {
       attempt.cancel();
       attempt = null;
@@ -307,21 +440,28 @@ public final class Replica {
       return;
     }
     Bytes chunk = new Bytes(chunks.get(index));
-    group.proposeChunk(
+    group.proposeCommand(
         new Command.LoadChunk(context.getZone(), attemptedGeneration, index, chunks.size(), chunk),
         () -> scope.execute(() -> proposeChunk(scope, chunks, index + 1, key)));
   }
 
   private void checkWatchtowers(ScopedLoop scope, SigningKey key) {
+    ZoneStateMachine machine = logged.getMachine();
     ZoneStateMachine current = Objects.requireNonNull(machine);
     guard =
         new SigningGuard(
             context,
             scope,
-            generation,
+            logged.getGeneration(),
             key,
             current,
-            () -> startLeading(current, key),
+            () -> {
+              if (logged.hasPhase(Phase.HANDING_OVER)) {
+                storeLastBlocks(scope, current, key);
+              } else {
+                startLeading(current, key);
+              }
+            },
             this::reportConflict);
     guard.start(continuity);
   }
@@ -329,7 +469,7 @@ public final class Replica {
   private boolean isContinuousAt(Hash digest) {
     return getLog().isContinuous(context.getZone())
         && getLog().isCaughtUp()
-        && computeDigest(ZoneStateMachine::computeDigest).equals(digest);
+        && logged.computeDigest(ZoneStateMachine::computeDigest).equals(digest);
   }
 
   private void reportConflict(String description) {
@@ -337,18 +477,27 @@ public final class Replica {
     LOG.error("This replica does not sign for zone {}: {}", context.getZone(), chainConflict);
   }
 
+  private void storeLastBlocks(ScopedLoop scope, ZoneStateMachine current, SigningKey key) {
+    chainConflict = null;
+    guard = null;
+    lastBlocks =
+        new LastBlocks(
+            context, scope, key, current, callback -> group.propose(List.of(), callback));
+    lastBlocks.runWhenStored(() -> proposeStep(getMoveNumber(), new MoveStep.Finish(), () -> {}));
+  }
+
   private void startLeading(ZoneStateMachine current, SigningKey key) {
     LOG.info(
         "Leading zone {} in generation {} from block {}",
         context.getZone(),
-        generation,
+        logged.getGeneration(),
         current.getState().getHead().height());
     chainConflict = null;
     guard = null;
     leader =
         new Leader(
             context,
-            generation,
+            logged.getGeneration(),
             computeFirstHeight(current),
             key,
             current,
@@ -360,31 +509,14 @@ public final class Replica {
    * An unreleased block may be the first, so the bound then requests no further one.
    */
   private long computeFirstHeight(ZoneStateMachine current) {
-    if (generation <= keyring.getRegisteredGeneration(context.getZone())) {
-      return keyring.getCut(context.getZone(), generation).height() + 1;
+    MoveRecord move = logged.getMove();
+    Handover handover = move == null ? null : move.handover();
+    if (handover != null) {
+      return handover.lastBlock().height() + 1;
+    }
+    if (logged.getGeneration() <= keyring.getRegisteredGeneration(context.getZone())) {
+      return keyring.getCut(context.getZone(), logged.getGeneration()).height() + 1;
     }
     return Math.max(current.getState().getHead().height(), current.getReleasedHeight() + 1);
-  }
-
-  /** The files of the first release name no network, but the ledger headers in them do. */
-  private void requireOwnNetwork(@Nullable SignedLedgerHeader stored) {
-    Hash expected = Objects.requireNonNull(machine).getState().getNetworkId();
-    if (stored != null && !stored.header().networkId().equals(expected)) {
-      throw new ForeignDataException(
-          context.env().disk() + "/generation-" + group.getLogGeneration(),
-          stored.header().networkId(),
-          expected);
-    }
-  }
-
-  private ZoneStateMachine loadState(ZoneSnapshot snapshot) {
-    machine =
-        new ZoneStateMachine(
-            context.genesis(),
-            context.getZone(),
-            generation,
-            snapshot,
-            context.env().loop().getRandom().nextLong());
-    return machine;
   }
 }

@@ -7,5 +7,10 @@ import io.nereid.protocol.core.SigningKey;
  * never sign the same height with it.
  *
  * @param logGeneration 0 for the log that a group starts with; each rebuild of the group raises it
+ * @param isMoved the key came with its zone from another group, whose chain the log must adopt
  */
-public record ReplicaKey(SigningKey signingKey, int logGeneration) {}
+public record ReplicaKey(SigningKey signingKey, int logGeneration, boolean isMoved) {
+  public ReplicaKey(SigningKey signingKey, int logGeneration) {
+    this(signingKey, logGeneration, false);
+  }
+}

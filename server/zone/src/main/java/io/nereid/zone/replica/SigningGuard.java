@@ -130,7 +130,7 @@ final class SigningGuard {
   private void announceReleaseWhileReplaying() {
     if (isReplaying) {
       announceReleasedHeight();
-      sendNotice(new ReleaseTopics.Released(getReleasedBlock()));
+      sendNotice(context, new ReleaseTopics.Released(getReleasedBlock()));
       loop.schedule(RELEASE_NOTICE_PERIOD, this::announceReleaseWhileReplaying);
     }
   }
@@ -141,10 +141,16 @@ final class SigningGuard {
    */
   private void announceReleasedHeight() {
     long headHeight = machine.getState().getHead().height();
-    sendNotice(new ReleaseTopics.Probe(0, headHeight, machine.getReleasedHeight(), false));
+    sendNotice(context, new ReleaseTopics.Probe(0, headHeight, machine.getReleasedHeight(), false));
   }
 
-  private void sendNotice(ReleaseTopics.Notice notice) {
+  /** Tells the watchtowers that the chain ends in the released {@code block}. */
+  static void announceRelease(ZoneContext context, BlockId block) {
+    sendNotice(context, new ReleaseTopics.Probe(0, block.height(), block.height(), false));
+    sendNotice(context, new ReleaseTopics.Released(block));
+  }
+
+  private static void sendNotice(ZoneContext context, ReleaseTopics.Notice notice) {
     for (NodeId watchtower : context.topology().getWatchtowers(context.getZone())) {
       context.env().network().send(watchtower, ReleaseTopics.NOTICES, notice);
     }

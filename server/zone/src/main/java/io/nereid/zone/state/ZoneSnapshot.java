@@ -171,7 +171,7 @@ public final class ZoneSnapshot implements AutoCloseable {
     return BLOCK.encode(new StoredBlock(block.header(), block.entries(), block.books()));
   }
 
-  private static List<byte[]> createLazyList(int size, IntFunction<byte[]> elementOfIndex) {
+  public static List<byte[]> createLazyList(int size, IntFunction<byte[]> elementOfIndex) {
     return new AbstractList<>() {
       @Override
       public byte[] get(int index) {

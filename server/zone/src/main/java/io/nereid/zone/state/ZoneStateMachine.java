@@ -206,6 +206,19 @@ public final class ZoneStateMachine {
         state.getBooks().computeHash().equals(header.booksHash()), "replayed books differ", header);
   }
 
+  /** Gives a replayed state without a title seed one, so that its titles can be hashed early. */
+  public void seedTitles(Hash seed) {
+    if (titleSeed.equals(Hash.ZERO)) {
+      titleSeed = seed;
+    }
+  }
+
+  /** Gives a replayed state the values of its last batch, which no block holds. */
+  public void setLedgerInputs(Int128 cap, @Nullable SignedLedgerHeader header) {
+    netDebitCap = cap;
+    epochHeader = header;
+  }
+
   /** Forgets the blocks up to {@code height}, which two watchtowers hold. */
   public void markReleased(long height) {
     while (!unreleasedBlocks.isEmpty() && unreleasedBlocks.getFirst().header().height() <= height) {

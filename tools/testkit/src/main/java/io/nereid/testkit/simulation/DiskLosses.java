@@ -184,10 +184,7 @@ final class DiskLosses {
   /** During a rotation, only the watchtowers hold the zone's state. */
   private boolean keepsReplicaState(int zone) {
     Integer generation = lastGenerations.get(zone);
-    String[] labels =
-        context.cluster().getTopology().getGroup(zone).size() == 1
-            ? new String[0]
-            : new String[] {"zone", Integer.toString(zone)};
+    String[] labels = context.getZoneLabels(zone);
     return generation == null
         ? context.scenario().incidents().get(zone) == Scenario.Incident.NONE
         : context.cluster().listReplicas(zone).stream()
@@ -237,10 +234,9 @@ final class DiskLosses {
   private boolean shareGroup(Host host, Host other) {
     List<Host> pair = List.of(host, other);
     return context.cluster().listLedgerHosts().containsAll(pair)
+        || (host.getNodeId().role() == NodeId.Role.ZONE
+            && other.getNodeId().isReplicaOf(host.getNodeId().zone()))
         || IntStream.range(0, context.getZoneCount())
-            .anyMatch(
-                zone ->
-                    context.cluster().listReplicas(zone).containsAll(pair)
-                        || context.cluster().listWatchtowers(zone).containsAll(pair));
+            .anyMatch(zone -> context.cluster().listWatchtowers(zone).containsAll(pair));
   }
 }

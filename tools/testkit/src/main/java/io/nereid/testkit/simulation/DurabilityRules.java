@@ -55,10 +55,17 @@ final class DurabilityRules {
   void checkSignedBlock(SignedBlock block) {
     BlockHeader header = block.header();
     sentHeaders.put(header.computeHash(), block.signedHeader());
-    List<Host> replicas = context.cluster().listReplicas(header.zone());
+
     for (Entry entry : block.entries()) {
       if (entry instanceof Entry.Debit debit) {
-        int copyCount = syncedWrites.countCopies(replicas, debit.transfer().signature());
+        // The zone may have moved, or be moving.
+        int copyCount =
+            context.cluster().getTopology().listGroups().stream()
+                .map(group -> context.cluster().listReplicas(group.getFirst()))
+                .mapToInt(
+                    replicas -> syncedWrites.countCopies(replicas, debit.transfer().signature()))
+                .max()
+                .orElseThrow();
         if (copyCount < SyncedWrites.QUORUM) {
           context.reportViolation(
               "P2",

@@ -84,14 +84,15 @@ final class LostWatchtowerMonitor {
     return height > caughtUpHeights.computeIfAbsent(replica.getMetrics(), _ -> height);
   }
 
-  /** Only the metrics of a larger group have a zone label. */
+  /** A replica has no gauge of a zone until it knows that the zone moves to its group. */
   private long readGauge(Host replica, String name) {
     if (!replica.isRunning()) {
       return 0;
     }
-    return context.cluster().getTopology().getGroup(zone).size() == 1
-        ? replica.getMetrics().getValue(name)
-        : replica.getMetrics().getValue(name, "zone", Integer.toString(zone));
+    String[] labels = context.getZoneLabels(zone);
+    return replica.getMetrics().hasSeries(name, labels)
+        ? replica.getMetrics().getValue(name, labels)
+        : 0;
   }
 
   private boolean isSealed() {

@@ -50,15 +50,21 @@ record RunContext(
   }
 
   List<Host> listServers() {
-    return cluster.getTopology().listNames().stream()
-        .map(getSimulation()::getHost)
-        .distinct()
+    return cluster.listPeers().stream()
+        .map(node -> getSimulation().getHost(node.toString()))
         .toList();
   }
 
   NetworkClient createClient(Host host) {
     return new NetworkClient(
         host.getLoop(), host.getHttpClient(), cluster.getGenesis(), cluster.getTopology());
+  }
+
+  /** Returns the labels of a replica's metrics of {@code zone}. */
+  String[] getZoneLabels(int zone) {
+    return cluster.getTopology().groups() == null
+        ? new String[0]
+        : new String[] {"zone", Integer.toString(zone)};
   }
 
   boolean isGaugeSet(Host host, String name) {

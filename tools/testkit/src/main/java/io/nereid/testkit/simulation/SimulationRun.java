@@ -31,6 +31,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: a start, rounds of faults under a workload, and a healed phase. */
 public final class SimulationRun {
@@ -66,10 +68,15 @@ public final class SimulationRun {
   private final List<ZoneIncident> incidents = new ArrayList<>();
   private final ProbeContext probes;
   private final LedgerProbe ledger;
+  private final @Nullable MovingZones moves;
+  private boolean areMovesEnded;
   private boolean isHealed;
 
   private SimulationRun(
-      long seed, Function<RandomGenerator, Scenario> scenarioSource, Consumer<String> trace) {
+      long seed,
+      Function<RandomGenerator, Scenario> scenarioSource,
+      boolean allowsMoves,
+      Consumer<String> trace) {
     simulation = new Simulation(seed);
     Scenario scenario = scenarioSource.apply(simulation.getRandom());
     trace.accept(scenario.toString());
@@ -82,6 +89,7 @@ public final class SimulationRun {
     HistoryChecker checker =
         new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());
     context = new RunContext(scenario, cluster, checker, new Coverage(), trace);
+    moves = allowsMoves && MovingZones.isPossible(scenario) ? new MovingZones(context) : null;
     traffic = new TrafficObserver(context);
     wallets = new Wallets(context, traffic);
     supervisor = new Supervisor(context);
@@ -109,7 +117,19 @@ public final class SimulationRun {
 
   /** Runs {@code seed} on the calling thread, and describes its events to {@code trace}. */
   public static RunResult runSeed(long seed, Consumer<String> trace) {
-    SimulationRun run = new SimulationRun(seed, Scenario::draw, trace);
+    SimulationRun run = new SimulationRun(seed, Scenario::draw, true, trace);
+    return run.runPhases(run::injectRandomFaults);
+  }
+
+  /** Like {@link #runSeed}, with a scenario in which zones move. */
+  static RunResult runMoves(long seed, Consumer<String> trace) {
+    Function<RandomGenerator, Scenario> source =
+        random ->
+            Stream.generate(() -> Scenario.draw(random))
+                .filter(MovingZones::isPossible)
+                .findFirst()
+                .orElseThrow();
+    SimulationRun run = new SimulationRun(seed, source, true, trace);
     return run.runPhases(run::injectRandomFaults);
   }
 
@@ -117,7 +137,7 @@ public final class SimulationRun {
    * Runs {@code script} instead of the random workload and faults, before the same healed phase.
    */
   static RunResult runScript(long seed, Scenario scenario, Consumer<Controls> script) {
-    SimulationRun run = new SimulationRun(seed, _ -> scenario, _ -> {});
+    SimulationRun run = new SimulationRun(seed, _ -> scenario, false, _ -> {});
     return run.runPhases(
         () ->
             script.accept(new Controls(run.context, run.supervisor, run.partitions, run.wallets)));
@@ -212,8 +232,18 @@ public final class SimulationRun {
     if (context.scenario().hasUpgrade()) {
       upgrade.start(roundLength);
     }
+    if (moves != null) {
+      moves.start(() -> areMovesEnded);
+    }
     Map<Host, DiskImage> initialBackups = disks.copyWatchtowerDisks();
     runRounds(roundLength);
+    areMovesEnded = true;
+    if (moves != null
+        && !hasViolation()
+        && !simulation.tryRunUntil(() -> !moves.isActive(), TIMEOUT)) {
+      context.reportViolation(
+          "P4", "Progress", "a move has not finished " + TIMEOUT + " after the faults");
+    }
     if (context.scenario().incidents().contains(Scenario.Incident.KEY_ROTATION)) {
       simulation.runFor(ROUND_GAP);
       disks.restoreAfterRotation(initialBackups);
