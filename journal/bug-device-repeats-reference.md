@@ -11,3 +11,4 @@ Java's index keeps the first stored state, so `synchronize` corrects it. TypeScr
 
 **Fix.** If the stored state has a `grant_id` and the store lacks earlier states, the wallet searches first, and reports `unknown` while it cannot. The search returns the first match.
 Java's store marks a state that a search has confirmed or that it signed itself, so a device repeats its own payment without a request.
+TypeScript stores only the latest and the pending states. It trusts one with a `grant_id` if this store signed it, or if its digests of the earlier references exclude a repeat, and its index keeps the first state of a reference.

@@ -21,14 +21,20 @@ export class MerchantApi {
     this.apiKey = apiKey;
   }
 
-  /**
-   * @param {string} path
-   * @param {object} body
-   * @param {string} [idempotencyKey]
-   */
-  async post(path, body, idempotencyKey) {
+  /** @param {string} path */
+  get(path) {
+    return this.#send('GET', path);
+  }
+
+  /** @type {(path: string, body: object, idempotencyKey?: string) => Promise<any>} */
+  post(path, body, idempotencyKey) {
+    return this.#send('POST', path, body, idempotencyKey);
+  }
+
+  /** @type {(method: string, path: string, body?: object, idempotencyKey?: string) => Promise<any>} */
+  async #send(method, path, body, idempotencyKey) {
     const response = await fetch(this.url + path, {
-      method: 'POST',
+      method,
       headers: {
         authorization: `Bearer ${this.apiKey}`,
         ...(idempotencyKey && { 'idempotency-key': idempotencyKey }),

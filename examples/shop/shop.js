@@ -9,6 +9,7 @@ const PRICES = new Map([
   ['teapot', 2400],
   ['teacup', 650],
 ]);
+const PLATFORM_FEE = 50;
 const MAX_ITEM_COUNT = 10;
 
 /**
@@ -16,22 +17,31 @@ const MAX_ITEM_COUNT = 10;
  * @property {string} id The reference of its invoice.
  * @property {string[]} items
  * @property {number} total
+ * @property {number} [fee] The part of `total` that goes to the platform.
  * @property {string} invoice The URI that the shopper pays.
  * @property {'unpaid' | 'paid'} status
  * @property {string} [paymentSequence]
+ * @property {string} [grantId] Present if one of the shopper's devices has paid.
  */
 
-/** Orders, and everything that the shop does with the merchant server. */
+/** Orders, their invoices and their refunds. */
 export class Shop {
   /**
    * @param {import('./merchant-api.js').MerchantApi} merchant
    * @param {string} orderDirectory
    * @param {string} webhookSecret
+   * @param {string} [platformAddress] Gets a fee on each order, in the same payment.
    */
-  constructor(merchant, orderDirectory, webhookSecret) {
+  constructor(merchant, orderDirectory, webhookSecret, platformAddress) {
+    this.platformAddress = platformAddress;
     this.merchant = merchant;
     this.orderDirectory = orderDirectory;
     this.webhook = new Webhook(webhookSecret.trim());
+  }
+
+  async getCatalog() {
+    const { address, currency } = await this.merchant.get('/v1/status');
+    return { address, currency, prices: Object.fromEntries(PRICES) };
   }
 
   /** @param {unknown} items */
@@ -40,13 +50,15 @@ export class Shop {
       throw new HttpError(400, `items: expected 1 to ${MAX_ITEM_COUNT} item names`);
     }
     const id = randomUUID();
-    const total = items.reduce((sum, item) => sum + this.#getPrice(item), 0);
+    const fee = this.platformAddress ? PLATFORM_FEE : undefined;
+    const total = items.reduce((sum, item) => sum + this.#getPrice(item), fee ?? 0);
     const invoice = await this.merchant.post('/v1/invoices', {
       reference: id,
       amount: total,
       description: items.join(', '),
+      shares: fee && [{ recipient: this.platformAddress, amount: fee }],
     });
-    return this.#saveOrder({ id, items, total, invoice: invoice.uri, status: 'unpaid' });
+    return this.#saveOrder({ id, items, total, fee, invoice: invoice.uri, status: 'unpaid' });
   }
 
   /**
@@ -76,7 +88,8 @@ export class Shop {
     // The merchant server has checked the amount and the expiry, and refunds any other payment of an invoice.
     if (event.type !== 'invoice_paid') return;
     const order = await this.findOrder(event.invoice.reference);
-    if (order) await this.#saveOrder({ ...order, status: 'paid', paymentSequence: event.payment.sequence });
+    const { sequence: paymentSequence, grant_id: grantId } = event.payment;
+    if (order) await this.#saveOrder({ ...order, status: 'paid', paymentSequence, grantId });
   }
 
   /**

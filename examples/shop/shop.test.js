@@ -1,66 +1,13 @@
 import assert from 'node:assert/strict';
-import { spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { readFile } from 'node:fs/promises';
-import { createServer } from 'node:net';
-import { join } from 'node:path';
-import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
-import { fileURLToPath } from 'node:url';
 import { loadClient } from '@nereid/sdk/node';
 import { TestCluster, waitUntil } from '../../sdk/typescript/dist/test/support/test-cluster.js';
 import { openWallet } from '../../sdk/typescript/dist/test/support/test-wallets.js';
 import { Shop } from './shop.js';
-
-const SHOP_ZONE = 1;
-const ADMIN_TOKEN = 'test-token';
+import { ADMIN_TOKEN, SHOP_ZONE, startShop } from './start-shop.js';
 
 const cluster = await TestCluster.startDeployment(2);
 after(() => cluster.stop());
-
-/** @param {import('node:test').TestContext} context */
-async function startShop(context) {
-  await cluster.runCli('wallet', 'create', '-w', 'shop', '--zone', String(SHOP_ZONE));
-  const apiKey = await cluster.runCli(
-    ...'merchant create-key -w shop web --scopes invoice,refund --daily-limit 10'.split(' '),
-  );
-  // The port stays bound until the shop starts, so that nothing else takes it.
-  const placeholder = createServer().listen(0, '127.0.0.1');
-  await once(placeholder, 'listening');
-  const { port } = /** @type {import('node:net').AddressInfo} */ (placeholder.address());
-  const merchant = cluster.startCli(
-    ...'merchant serve -w shop --json --port 0 --auto-refund late,duplicate,wrong_amount'.split(' '),
-    `--webhook-url=http://127.0.0.1:${port}/webhooks`,
-  );
-  assert.ok(merchant.stdout);
-  const { url } = JSON.parse(await readFirstLine(merchant.stdout).finally(() => placeholder.close()));
-  const shop = spawn(
-    process.execPath,
-    [fileURLToPath(new URL('main.js', import.meta.url)), '--merchant', url, '--port', String(port)],
-    {
-      cwd: cluster.directory,
-      env: {
-        ...process.env,
-        SHOP_ADMIN_TOKEN: ADMIN_TOKEN,
-        NEREID_API_KEY: apiKey.trim(),
-        NEREID_WEBHOOK_SECRET: await readFile(join(cluster.directory, 'shop/webhook.secret'), 'utf8'),
-      },
-      stdio: ['ignore', 'pipe', 'inherit'],
-    },
-  );
-  const exited = once(shop, 'exit');
-  context.after(async () => {
-    shop.kill();
-    await exited;
-  });
-  return readFirstLine(shop.stdout);
-}
-
-/** @param {import('node:stream').Readable} output */
-async function readFirstLine(output) {
-  for await (const line of createInterface(output)) return line;
-  throw new Error('the process exited before it printed its URL');
-}
 
 /**
  * Repeats a payment as its caller should. A slow failover makes the peer refuse with `link_down`.
@@ -78,7 +25,7 @@ function payUntilDecided(pay) {
 
 test("the shop sells, refunds and reconciles while its zone's leader is killed", async (context) => {
   const [shopUrl, shopper] = await Promise.all([
-    startShop(context),
+    startShop(cluster, context),
     openWallet(cluster, { zone: 0, balance: 10_000n }),
   ]);
 

@@ -1,11 +1,11 @@
 import { verifyWhenConfirmed } from '../client/confirmation.js';
 import type { CallOptions } from '../client/deadline.js';
-import { BINARY_MEDIA_TYPE, hasErrorCode } from '../client/http.js';
+import { type ApiError, BINARY_MEDIA_TYPE, hasErrorCode } from '../client/http.js';
 import type { Network } from '../client/network.js';
 import type { NodeGroup } from '../client/node-group.js';
 import { type Address, address, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
 import { checkField, type Codec } from '../encoding/codec.js';
-import { bool } from '../encoding/primitives.js';
+import { bool, type Hex } from '../encoding/primitives.js';
 import { InputError } from '../errors.js';
 import { FeedPage } from '../protocol/block-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
@@ -83,7 +83,7 @@ export class ServiceClient {
   ): Promise<PolicyTerms> {
     const network = this.#network;
     return network.runCall(options, async (signal) => {
-      for (;;) {
+      for (let rejection: { priorHash: Hex; error: ApiError } | undefined; ;) {
         const prior = (await this.getPolicy(channel, { ...options, signal }))?.terms;
         const terms = {
           networkId: network.verifier.networkId,
@@ -96,6 +96,7 @@ export class ServiceClient {
           limits: prior?.limits,
           ...change,
         };
+        if (rejection?.priorHash === terms.priorHash) throw rejection.error;
         const signature = await this.#key.sign(encodeMessage(Tag.POLICY_ORDER, PolicyTerms, terms));
         try {
           const order = { terms, signature };
@@ -104,6 +105,7 @@ export class ServiceClient {
           return terms;
         } catch (error) {
           if (!hasErrorCode(error, 'order_rejected')) throw error;
+          rejection = { priorHash: terms.priorHash, error };
         }
       }
     });

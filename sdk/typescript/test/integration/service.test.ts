@@ -88,6 +88,13 @@ test('a freeze and a limit hold on return, and stop no credit', async () => {
   await assert.rejects(service.setLimits(alice.address, { periodLimit: 0n }), /periodLimit/);
   await assert.rejects(service.setFrozen(alice.ledgerAccount, true), /channel: .* is a ledger account/);
   await assert.rejects((await openService('feed')).setFrozen(alice.address, true), { code: 'unauthorized' });
+  const rejection = { code: 'order_rejected', message: 'full', outcome_known: true, retry_after_millis: 0 };
+  const rejectOrders: Fetch = async (url, init) =>
+    url.endsWith('/policy-orders') ? Response.json(rejection, { status: 409 }) : fetch(url, init);
+  await assert.rejects(
+    (await openService('compliance', rejectOrders)).setFrozen(alice.address, true),
+    /full/,
+  );
   await assert.rejects(service.readBlocks(createFeedCursor(0)), { code: 'unauthorized' });
 });
 

@@ -5,6 +5,12 @@ import { LOST_ZONE } from './table.js';
 
 const STEP_COUNT = 40;
 
+/** Returns a function that draws an index below `count`, in a sequence that only `seed` determines. */
+export function createRandom(seed: number | string): (count: number) => number {
+  let drawCount = 0;
+  return (count) => createHash('sha256').update(`${seed}:${drawCount++}`).digest().readUInt32BE() % count;
+}
+
 /** Returns a sequence of faults and calls on two devices, which only `seed` determines. */
 export function generateScenario(seed: number): Scenario {
   return { name: `random sequence ${seed}`, steps: generateSteps(String(seed), STEP_COUNT) };
@@ -32,11 +38,8 @@ export function generateTransitionScenario(seed: number, transition: ClusterEven
 }
 
 function generateSteps(seed: string, stepCount: number, devicePrefix = ''): Step[] {
-  let drawCount = 0;
-  const choose = <T>(values: readonly T[]): T =>
-    values[
-      createHash('sha256').update(`${seed}:${drawCount++}`).digest().readUInt32BE() % values.length
-    ] as T;
+  const chooseIndex = createRandom(seed);
+  const choose = <T>(values: readonly T[]): T => values[chooseIndex(values.length)] as T;
   const steps: Step[] = [];
   for (let index = 0; index < stepCount; index++) {
     const on = devicePrefix + choose(['phone', 'phone', 'tablet']);

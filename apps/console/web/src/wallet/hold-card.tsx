@@ -32,7 +32,7 @@ export function HoldCard(props: GrantCardProps) {
     async () => {
       if (!current) return undefined;
       // The reference names the remainder that the shop saw, so that a repeat from that view captures once.
-      const reference = current.formatReference(current.status.remainder);
+      const reference = await current.deriveReference(current.status.remainder);
       const amount = parsePositiveAmount(client, captureText);
       const result = await shop.payee.capture({ grant: current.grant, amount, reference });
       if ('debit' in result) {

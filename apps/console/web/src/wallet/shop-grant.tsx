@@ -31,8 +31,8 @@ export interface ShopGrant {
     readonly status: GrantStatus;
     /** The shop's verified credits under the grant. */
     readonly draws: readonly Credit[];
-    /** Returns the reference of a draw. The payer cannot guess it before the first one. */
-    readonly formatReference: (index: bigint | number) => string;
+    /** Returns the reference of a draw. A payer who could guess it could pay less under it first. */
+    readonly deriveReference: (index: bigint) => Promise<string>;
   };
   readonly isLoading: boolean;
   readonly isOffline: boolean;
@@ -59,9 +59,11 @@ export function useShopGrant({ client, shop }: GrantCardProps, name: string): Sh
         readChain(shop.credits),
       ]);
       const draws = credits.filter(({ record }) => record.debit?.transfer.terms.grantId === status.id);
-      const formatReference = (index: bigint | number) =>
-        `${grant.grants.grant.terms.label}, ${secret}-${index}`;
-      return { grant, status, draws, formatReference };
+      const deriveReference = async (index: bigint) => {
+        const digest = await crypto.subtle.digest('SHA-256', new TextEncoder().encode(`${secret}:${index}`));
+        return `${grant.grants.grant.terms.label}, ${new DataView(digest).getBigUint64(0).toString(36)}`;
+      };
+      return { grant, status, draws, deriveReference };
     },
     1000,
     `${version}${text}`,
@@ -76,7 +78,7 @@ export function useShopGrant({ client, shop }: GrantCardProps, name: string): Sh
       const stored: Stored = {
         count: count + 1,
         evidence: GrantEvidence.toJson(grant),
-        secret: crypto.randomUUID().slice(0, 8),
+        secret: crypto.randomUUID(),
       };
       setText(JSON.stringify(stored));
     },

@@ -31,7 +31,7 @@ export function SubscriptionCard(props: GrantCardProps) {
   const charge = useAction(async () => {
     if (!current || !terms) return undefined;
     const periodIndex = (current.status.periodStart - terms.startsAt) / terms.limits.periodMillis;
-    const reference = current.formatReference(periodIndex + 1n);
+    const reference = await current.deriveReference(periodIndex);
     const result = await shop.payee.charge({
       grant: current.grant,
       amount: terms.limits.periodLimit,

@@ -1,9 +1,7 @@
 // Drives Chromium. CHROMIUM names the browser if it is not `chromium` on PATH.
 // SCREENSHOT_DIRECTORY, if set, receives a picture of each step.
 import assert from 'node:assert/strict';
-import { existsSync } from 'node:fs';
-import { delimiter, join } from 'node:path';
-import type { Readable } from 'node:stream';
+import { join } from 'node:path';
 import { after, afterEach } from 'node:test';
 import { pathToFileURL } from 'node:url';
 import { chromium } from 'playwright-core';
@@ -19,17 +17,15 @@ export const { installPackedSdk } = (await importSupport(
   'packed-sdk',
 )) as typeof import('../../../../../sdk/typescript/dist/test/support/packed-sdk.js');
 
-function findChromium(): string {
-  const path =
-    process.env.CHROMIUM ??
-    process.env.PATH?.split(delimiter)
-      .map((entry) => join(entry, 'chromium'))
-      .find(existsSync);
-  assert.ok(path, 'chromium is not on PATH; install it, or set CHROMIUM to the path of Chromium or Chrome');
-  return path;
-}
+const browserSupport = (await importSupport(
+  'browser',
+)) as typeof import('../../../../../sdk/typescript/dist/test/support/browser.js');
+export const { readConsoleUrl } = browserSupport;
 
-const browser = await chromium.launch({ executablePath: findChromium(), args: ['--disable-quic'] });
+const browser = await chromium.launch({
+  executablePath: browserSupport.findChromium(),
+  args: ['--disable-quic'],
+});
 export const DESKTOP = { width: 1360, height: 860 };
 export const browserContext = await browser.newContext({ viewport: DESKTOP });
 browserContext.setDefaultTimeout(120_000);
@@ -72,14 +68,3 @@ export const waitForText = (text: string | RegExp, region?: string) =>
 export const getRegion = (name: string) => page.getByRole('region', { name, exact: true });
 export const waitForBalance = (amount: string) =>
   getRegion('Your wallet').getByLabel('Balance').getByText(`${amount} USD`, { exact: true }).waitFor();
-
-/** Returns the URL that `nereid dev` or `nereid console` prints with `--json`. */
-export async function readConsoleUrl(output: Readable | null): Promise<string> {
-  let text = '';
-  for await (const chunk of output?.iterator({ destroyOnReturn: false }) ?? []) {
-    text += String(chunk);
-    const url = /"console_url"\s*:\s*"([^"]+)"/.exec(text)?.[1];
-    if (url) return url;
-  }
-  throw new Error(`the console exited after printing: ${text}`);
-}
