@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
+import io.nereid.client.wallet.DeviceOptions;
 import io.nereid.client.wallet.Payment;
+import io.nereid.client.wallet.PaymentResult;
+import io.nereid.client.wallet.TransferOptions;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.merchant.MerchantConfig;
@@ -32,6 +35,7 @@ import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
+import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.chaos.Directories;
@@ -492,6 +496,12 @@ class MerchantFaultsIT {
   }
 
   @Test
+  void deviceCannotRaiseTheSpendingThatARestoreReads() throws IOException {
+    assertThat(readSpendingAfterCrashAndRestore(List.of(600L), this::payWithAlteredSalt))
+        .isEqualTo(600);
+  }
+
+  @Test
   void dailyLimitCountsARefundThatWasPaidJustBeforeARestoreUnderARunningServer()
       throws IOException {
     createShop(false);
@@ -567,6 +577,38 @@ class MerchantFaultsIT {
 
   /** The key's limit is 1,000, and the wallet is lost too. */
   private long readSpendingAfterCrashAndRestore(List<Long> refundAmounts) throws IOException {
+    return readSpendingAfterCrashAndRestore(refundAmounts, () -> {});
+  }
+
+  /** Pays from a device of the shop, with the salt of its latest state and another amount in it. */
+  private void payWithAlteredSalt() {
+    WalletDirectory files =
+        WalletDirectory.create(directory.resolve("phone"), cluster.getClientConfig(), 0, null);
+    try (Wallet owner = Wallet.open(shop.copyWallet("owner"), shop.signer)) {
+      files.installDevice(
+          owner.addDevice(
+              files.readAddress().key(),
+              new DeviceOptions(new Limits(1, 1, 0), Duration.ofHours(1), "")));
+    }
+    try (Wallet phone = Wallet.open(files.path(), () -> null)) {
+      Hash salt = phone.getViewer().getEvidence().state().state().opening().salt();
+      TransferOptions options =
+          new TransferOptions(
+              Long.MAX_VALUE,
+              new Hash(salt.word0(), salt.word1(), salt.word2(), salt.word3() ^ (1L << 40)));
+      Payment payment = new Payment(alice.getAddress(), 1, "thief");
+      assertThat(
+              phone
+                  .await(
+                      core ->
+                          core.pay(core.validatePayment(payment), options, Duration.ofMinutes(1)))
+                  .status())
+          .isEqualTo(PaymentResult.Status.FINAL);
+    }
+  }
+
+  private long readSpendingAfterCrashAndRestore(List<Long> refundAmounts, Runnable beforeRestore)
+      throws IOException {
     createShop(false);
     shop.pay(alice, 1_000, "order");
     String key = shop.createKey("limited", 1_000L, ApiKey.Scope.REFUND);
@@ -583,6 +625,7 @@ class MerchantFaultsIT {
       }
     }
     server.close();
+    beforeRestore.run();
 
     backup.restore();
     shop.startServer(shop.copyWallet("new"), shop.database);

@@ -8,6 +8,7 @@ import io.nereid.client.merchant.QrCode;
 import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.config.SecretFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,7 +30,12 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 final class InvoiceCommand implements Callable<Integer> {
   private record Result(
-      String uri, String reference, String decimalAmount, String currency, Invoice invoice) {}
+      String uri,
+      String reference,
+      String decimalAmount,
+      String currency,
+      Invoice invoice,
+      @Nullable Hash splitHash) {}
 
   @Mixin Output output;
   @Mixin WalletOptions options;
@@ -91,6 +97,7 @@ final class InvoiceCommand implements Callable<Integer> {
                     ? null
                     : shareTexts.stream().map(text -> parseShare(text, amounts)).toList());
     options.getDirectory().getIssuedInvoices().saveInvoice(invoice);
+    Split split = invoice.terms().toSplit();
     if (qrOutput != null) {
       ByteArrayOutputStream png = new ByteArrayOutputStream();
       new QrCode(invoice).writePng(png);
@@ -106,7 +113,8 @@ final class InvoiceCommand implements Callable<Integer> {
             invoice.terms().reference(),
             amounts.toDecimal(amount),
             amounts.currency().code(),
-            invoice),
+            invoice,
+            split == null ? null : split.computeHash()),
         invoice.toUri());
     return 0;
   }

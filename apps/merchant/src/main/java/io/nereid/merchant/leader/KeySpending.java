@@ -165,16 +165,17 @@ public final class KeySpending {
       viewer.iterate(Chain.STATES, Math.max(1, last - size + 1), last).forEachRemaining(page::add);
       for (StateRecord record : page.reversed()) {
         DebitEvidence debit = record.state().debit();
-        // A grantee can copy any salt or reference, and no server signs under a grant.
-        if (debit.terms().grantId() != null) {
-          continue;
-        }
+
         if (ApiKeys.toEpochDay(
                     Instant.ofEpochMilli(debit.inclusion().header().time()).plus(MAX_DELAY))
                 < day
             || (database.canStore(debit.terms().reference())
                 && database.call(sql -> new OutgoingPayments(sql).hasTransfer(debit.transfer())))) {
           return highest.values();
+        }
+        // A device can copy a salt and alter its amount, and no server signs under a grant.
+        if (debit.terms().grantId() != null) {
+          continue;
         }
         for (LimitedKey key : keys) {
           String hash = key.spending().secretHash();

@@ -101,7 +101,7 @@ record HistoryIndexer(EventLoop loop, ChannelReader reader, WalletStore store) {
   }
 
   /** Stores what the server has of the {@code count} states from {@code from}, with one request. */
-  CompletableFuture<?> indexPage(long from, int count, Duration timeout) {
+  CompletableFuture<Chain.Page<StateRecord>> indexPage(long from, int count, Duration timeout) {
     return storePage(reader.readPage(Chain.STATES, from, count, timeout));
   }
 

@@ -55,11 +55,16 @@ record PaymentFinder(
                     ? describePayment(key, null, deadline)
                         .thenApply(
                             lookup ->
-                                answer.isConfirmed && lookup.split() == null
+                                answer.isConfirmed && !isSplit(lookup)
                                     ? lookup.withKnownFinality()
                                     : lookup)
                     : searchWatchtowers(
                         key, reference, Futures.unwrap(answer.failure), reserve, deadline));
+  }
+
+  /** A server confirms the status of one state, and a split has several. */
+  private static boolean isSplit(PaymentLookup lookup) {
+    return lookup.debit() != null && lookup.debit().terms().split() != null;
   }
 
   private CompletableFuture<Void> cancelIfExpired(

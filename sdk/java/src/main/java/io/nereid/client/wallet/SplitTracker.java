@@ -110,11 +110,13 @@ record SplitTracker(WalletContext wallet, Pipeline pipeline) {
               .map(record -> wallet.otherChannels().refreshState(record.terms(), timeout))
               .toList());
     }
-    HistoryIndexer history =
-        wallet.network().getSeals().isSealed(wallet.getZone())
-            ? wallet.watchtowerHistory()
-            : wallet.zoneHistory();
-    return history.indexPage(getFirstSequence(member), getCount(member), timeout);
+    long from = getFirstSequence(member);
+    int count = getCount(member);
+    Duration share = timeout.dividedBy(2);
+    return wallet
+        .zoneHistory()
+        .indexPage(from, count, share)
+        .exceptionallyCompose(unused -> wallet.watchtowerHistory().indexPage(from, count, share));
   }
 
   private boolean isSettled(Transfer member) {

@@ -13,6 +13,7 @@ import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.evidence.SplitReceipt;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.http.HttpRequest;
@@ -117,6 +118,38 @@ class SplitPaymentTest {
     simulation.getNetwork().heal();
     assertThat(alice.join(repeat).status()).isEqualTo(Status.FINAL);
     assertThat(alice.getCore().listUnresolvedPayments()).isEmpty();
+  }
+
+  @Test
+  void partForASealedZoneIsDeliveredAndNoNewSplitPaysIt() {
+    alice.pay(operator, 1, "earlier");
+    cluster.listReplicas(2).forEach(Host::crash);
+    assertThat(alice.join(alice.getCore().payInvoice(invoice, SHORT_TIMEOUT)).status())
+        .isEqualTo(Status.PENDING);
+
+    operator.join(operator.getCore().exit(TIMEOUT));
+    operator.waitForExitPhase(ExitView.Phase.PAID);
+
+    assertThat(pay(alice, invoice).status()).isEqualTo(Status.FINAL);
+    assertThat(operator.getLedgerBalance()).isEqualTo(5);
+    Payment later = new Payment(seller.getAddress(), 100, "later", invoice.terms().shares());
+    assertThat(alice.join(alice.getCore().pay(later, TIMEOUT)).reason())
+        .isEqualTo(AbandonReason.RECIPIENT_ZONE_SEALED);
+    assertThat(alice.getBalance()).isEqualTo(899);
+  }
+
+  @Test
+  void watchtowersProveEveryPartAfterThePayersZoneIsSealed() {
+    PaymentResult result = pay(alice, invoice);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.listReplicas(0).forEach(Host::crash);
+    alice.join(alice.getCore().exit(TIMEOUT));
+
+    assertThat(alice.waitForExitPhase(ExitView.Phase.PAID).paidTotal()).isEqualTo(Int128.of(900));
+
+    assertThat(alice.restoreFromKey().getPayment(seller, "order").status()).isEqualTo(Status.FINAL);
+    assertThat(pay(alice.restoreFromKey(), invoice).toSplitReceipt())
+        .isEqualTo(result.toSplitReceipt());
   }
 
   @Test

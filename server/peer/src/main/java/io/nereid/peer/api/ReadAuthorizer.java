@@ -28,6 +28,7 @@ public final class ReadAuthorizer {
   private static final long INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final int FULL_BATCH_SIZE = 32;
+  private static final int MAX_QUEUE_LENGTH_FOR_ORDERS = 16_384;
 
   private static final ApiError INVALID_TOKEN =
       ApiError.of(
@@ -73,6 +74,17 @@ public final class ReadAuthorizer {
   void verifyRequest(Consumer<SignatureBatch> collector, ApiError error, Reply<Boolean> reply) {
     queue.add(new Check(collector, true, null, error, reply));
     verifyQueued();
+  }
+
+  /** Like {@link #verifyRequest}, for a write, which no bound on reads has counted. */
+  public void verifyOrder(
+      Consumer<SignatureBatch> collector, ApiError error, Reply<Boolean> reply) {
+    if (queue.size() >= MAX_QUEUE_LENGTH_FOR_ORDERS) {
+      reply.fail(
+          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many signatures await a check", 100));
+    } else {
+      verifyRequest(collector, error, reply);
+    }
   }
 
   private void verifyQueued() {

@@ -2,15 +2,14 @@ package io.nereid.zone.api;
 
 import io.nereid.peer.api.ChannelReads;
 import io.nereid.peer.api.GrantOperations;
+import io.nereid.peer.api.ReadAuthorizer;
 import io.nereid.peer.api.Relay;
 import io.nereid.peer.api.Reply;
 import io.nereid.peer.api.Service;
-import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.PolicyView;
 import io.nereid.protocol.core.Address;
-import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.evidence.Inclusion;
 import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.GrantChain;
@@ -20,11 +19,15 @@ import io.nereid.zone.leader.DrawService;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.GrantOrder;
-import java.util.List;
 import java.util.function.BiConsumer;
 
 /** One zone's operations on grants and policies. Owned by the client loop, like {@link ZoneApi}. */
-record GrantApi(ZoneContext context, EventLoop loop, Relay relay, LeaderCalls calls) {
+record GrantApi(
+    ZoneContext context,
+    EventLoop loop,
+    Relay relay,
+    LeaderCalls calls,
+    ReadAuthorizer authorizer) {
   void addOperations(Service service, ChannelReads reads) {
     reads.addRead(
         GrantOperations.LIST_GRANTS,
@@ -73,15 +76,17 @@ record GrantApi(ZoneContext context, EventLoop loop, Relay relay, LeaderCalls ca
     return calls.requireLeader().getDraws();
   }
 
-  /** A forged order must not reach the leader, where it would take the place of an urgent one. */
+  /** A forged order must not reach the leader, where it would displace an urgent one. */
   private void logOrder(GrantOrder order, Reply<Inclusion> reply) {
-    if (!SignatureBatch.verifyGroups(List.of(order), GrantOrder::addTo)[0]) {
-      throw new ApiException(order.toSignatureError());
-    }
-    callLeader(
-        order.getChannel(),
-        reply,
-        (leader, result) -> leader.getOrders().logVerifiedOrder(order, result));
+    authorizer.verifyOrder(
+        order::addTo,
+        order.toSignatureError(),
+        reply.continueWith(
+            _ ->
+                callLeader(
+                    order.getChannel(),
+                    reply,
+                    (leader, result) -> leader.getOrders().logVerifiedOrder(order, result))));
   }
 
   private void readPolicy(GrantOperations.PolicyRead read, Reply<PolicyView> reply) {

@@ -80,7 +80,7 @@ final class ZoneApi {
         new ChannelReads(
             loop, service, context.genesis().computeNetworkId(), leader, relay, authorizer);
     addReads(reads);
-    new GrantApi(context, loop, relay, leader).addOperations(service, reads);
+    new GrantApi(context, loop, relay, leader, authorizer).addOperations(service, reads);
     service.addEncoded(
         ZoneOperations.READ_TITLE_LIST,
         (read, reply) -> {

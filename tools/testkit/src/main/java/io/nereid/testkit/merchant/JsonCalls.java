@@ -22,16 +22,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Posts JSON to the first of several equal servers that answers. Owned by the event loop. */
+/**
+ * Sends JSON requests to the first of several equal servers that answers. Owned by the event loop.
+ */
 record JsonCalls(EventLoop loop, HttpClient http) {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** Starts at {@code urls[index mod size]}, and fails if none answers 200. */
   CompletableFuture<Bytes> post(
       List<String> urls, int index, String path, Map<String, String> headers, Bytes body) {
+    return send(urls, index, new HttpRequest("POST", path, Map.of(), headers, body));
+  }
+
+  /** Like {@link #post}, for any {@code request}. */
+  CompletableFuture<Bytes> send(List<String> urls, int index, HttpRequest request) {
     CompletableFuture<Bytes> result = new CompletableFuture<>();
-    sendRequest(
-        urls, index, urls.size(), new HttpRequest("POST", path, Map.of(), headers, body), result);
+    sendRequest(urls, index, urls.size(), request, result);
     return result;
   }
 

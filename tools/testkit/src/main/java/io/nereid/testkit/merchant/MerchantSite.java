@@ -9,6 +9,7 @@ import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Schema;
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.http.HttpRequest;
@@ -47,6 +48,7 @@ final class MerchantSite implements AutoCloseable {
   private final List<ServerProcess> shops = new ArrayList<>();
   private final Path directory;
   private final List<String> serverCommand;
+  private final String apiKey;
   private int webhookCount;
 
   /**
@@ -70,7 +72,7 @@ final class MerchantSite implements AutoCloseable {
     shopDatabase.call(
         sql ->
             sql.update("CREATE TABLE orders (event_id TEXT PRIMARY KEY, reference TEXT NOT NULL)"));
-    String apiKey =
+    apiKey =
         merchantDatabase.call(
             sql ->
                 new ApiKeys(sql).createKey("shop", List.of(ApiKey.Scope.values()), Long.MAX_VALUE));
@@ -126,6 +128,15 @@ final class MerchantSite implements AutoCloseable {
 
   void killServer(int index) {
     Objects.requireNonNull(servers.remove(index)).close();
+  }
+
+  HttpRequest createRead(String path, Map<String, String> query) {
+    return new HttpRequest(
+        "GET", path, query, Map.of("authorization", "Bearer " + apiKey), Bytes.EMPTY);
+  }
+
+  String getServerUrl(int index) {
+    return Objects.requireNonNull(servers.get(index)).getUrl();
   }
 
   Duration readCpuTime(int index) {

@@ -13,6 +13,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.Limits;
+import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import io.nereid.testkit.bench.BenchTarget;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
 
 /** Measures how long one merchant server takes to bill subscribers who are all due at once. */
 public final class SubscriptionBenchmark {
@@ -41,6 +43,7 @@ public final class SubscriptionBenchmark {
    * Each time runs from the start of the period to a shop's commit of the event.
    *
    * @param enrollmentRate mandates a second that were logged and then posted to the server
+   * @param listSeconds to page through the list of all these payments
    */
   public record Report(
       int count,
@@ -49,11 +52,13 @@ public final class SubscriptionBenchmark {
       double p90Seconds,
       double lastSeconds,
       double serverCpuSeconds,
-      long peakMemoryMib) {
+      long peakMemoryMib,
+      double listSeconds) {
     public String toText() {
       return """
           Enrolled %.0f subscribers a second.
           Billed half after %.1f s, 90%% after %.1f s and all after %.1f s, with %.0f s of the server's CPU and a peak RSS of %d MiB.
+          Listed their payments in %.1f s.
           Each of %d subscribers was charged once."""
           .formatted(
               enrollmentRate,
@@ -62,6 +67,7 @@ public final class SubscriptionBenchmark {
               lastSeconds,
               serverCpuSeconds,
               peakMemoryMib,
+              listSeconds,
               count);
     }
   }
@@ -125,7 +131,7 @@ public final class SubscriptionBenchmark {
             enrollmentMillis);
         progress.accept("Enrolled in " + enrollmentMillis + " ms; waiting for the period");
         Thread.sleep(leadTime.toMillis() - enrollmentMillis);
-        return benchmark.measureBilling(site, dueMillis, count * 1e3 / enrollmentMillis);
+        return benchmark.measureBilling(site, loop, dueMillis, count * 1e3 / enrollmentMillis);
       }
     }
   }
@@ -195,7 +201,8 @@ public final class SubscriptionBenchmark {
     return new GrantChain(terms.sign(keys.get(index)), null);
   }
 
-  private Report measureBilling(MerchantSite site, long dueMillis, double enrollmentRate)
+  private Report measureBilling(
+      MerchantSite site, NettyEventLoop loop, long dueMillis, double enrollmentRate)
       throws InterruptedException {
     int count = keys.size();
     Duration priorCpuTime = site.readCpuTime(0);
@@ -227,7 +234,31 @@ public final class SubscriptionBenchmark {
         seconds[(int) (count * 0.9)],
         seconds[count - 1],
         cpuTime.toMillis() / 1e3,
-        site.readPeakMemoryMib(0));
+        site.readPeakMemoryMib(0),
+        measureList(site, loop));
+  }
+
+  /** Returns the seconds that an accountant takes to read every page, which must add up. */
+  private double measureList(MerchantSite site, NettyEventLoop loop) {
+    JsonCalls calls = new JsonCalls(loop, new NettyHttpClient(loop, null));
+    long startNanos = System.nanoTime();
+    long total = 0;
+    for (String after = "0"; !after.isEmpty(); ) {
+      HttpRequest request =
+          site.createRead(
+              "/v1/payments",
+              Map.of("from", "1970-01-01", "to", "9999-12-31", "limit", "1000", "after", after));
+      Bytes body =
+          CompletableFuture.completedFuture(request)
+              .thenComposeAsync(it -> calls.send(List.of(site.getServerUrl(0)), 0, it), loop)
+              .join();
+      JsonNode page = Json.MAPPER.readTree(body.array());
+      total +=
+          page.get("entries").valueStream().mapToLong(entry -> entry.get("amount").asLong()).sum();
+      after = page.path("next_after").asString("");
+    }
+    VerificationException.require(total == PRICE * keys.size(), "the list adds up to %s", total);
+    return (System.nanoTime() - startNanos) / 1e9;
   }
 
   private Address getChannel(int index) {
