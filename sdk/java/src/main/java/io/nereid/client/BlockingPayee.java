@@ -3,6 +3,7 @@ package io.nereid.client;
 import io.nereid.client.wallet.Payee;
 import io.nereid.client.wallet.PaymentLookup;
 import io.nereid.client.wallet.PaymentResult;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantStatus;
@@ -20,6 +21,10 @@ public final class BlockingPayee {
     this.connection = connection;
     this.payee = payee;
     this.timeout = timeout;
+  }
+
+  public BlockingPayee withRecipient(Address channel) {
+    return new BlockingPayee(connection, payee.withRecipient(channel), timeout);
   }
 
   public GrantStatus verifyGrant(GrantEvidence evidence) {

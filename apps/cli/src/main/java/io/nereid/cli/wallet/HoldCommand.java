@@ -82,22 +82,21 @@ final class HoldCommand {
   static final class Capture extends Subcommand {
     @Mixin ReferenceOption reference;
 
-    @Parameters(index = "0", paramLabel = "FILE", description = PayeeGrants.FILE_DESCRIPTION)
-    Path file;
+    @Mixin DrawOptions draw;
 
     @Parameters(index = "1", paramLabel = "AMOUNT", description = "Such as 12.50.")
     String amount;
 
     @Override
     public Integer call() {
-      return getGrants().drawPayment(file, amount, () -> reference.getOrGenerate(output));
+      return getGrants().drawPayment(draw, amount, () -> reference.getOrGenerate(output));
     }
   }
 
   @Command(name = "void", description = "As the payee, releases the rest of a hold.")
   @SuppressWarnings("NullAway.Init")
   static final class VoidHold extends Subcommand {
-    @Parameters(index = "0", paramLabel = "FILE", description = PayeeGrants.FILE_DESCRIPTION)
+    @Parameters(paramLabel = "FILE", description = "The file that the payer has sent.")
     Path file;
 
     @Override
@@ -113,8 +112,7 @@ final class HoldCommand {
           "As the payee, verifies it and shows its state, or what became of a capture. It draws nothing.")
   @SuppressWarnings("NullAway.Init")
   static final class Status extends Subcommand {
-    @Parameters(index = "0", paramLabel = "FILE", description = PayeeGrants.FILE_DESCRIPTION)
-    Path file;
+    @Mixin DrawOptions draw;
 
     @Option(
         names = {"-r", "--reference"},
@@ -124,7 +122,7 @@ final class HoldCommand {
 
     @Override
     public Integer call() {
-      return getGrants().printStatus(file, reference);
+      return getGrants().printStatus(draw, reference);
     }
   }
 }

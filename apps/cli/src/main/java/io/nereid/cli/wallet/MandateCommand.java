@@ -123,8 +123,7 @@ final class MandateCommand {
       description = "As the payee, charges the payer once per reference.")
   @SuppressWarnings("NullAway.Init")
   static final class Charge extends Subcommand {
-    @Parameters(index = "0", paramLabel = "FILE", description = PayeeGrants.FILE_DESCRIPTION)
-    Path file;
+    @Mixin DrawOptions draw;
 
     @Parameters(index = "1", paramLabel = "AMOUNT", description = "Such as 12.50.")
     String amount;
@@ -138,7 +137,7 @@ final class MandateCommand {
 
     @Override
     public Integer call() {
-      return getGrants().drawPayment(file, amount, () -> reference);
+      return getGrants().drawPayment(draw, amount, () -> reference);
     }
   }
 
@@ -149,8 +148,7 @@ final class MandateCommand {
           "As the payee, verifies it and shows its state, or what became of a charge. It draws nothing.")
   @SuppressWarnings("NullAway.Init")
   static final class Status extends Subcommand {
-    @Parameters(index = "0", paramLabel = "FILE", description = PayeeGrants.FILE_DESCRIPTION)
-    Path file;
+    @Mixin DrawOptions draw;
 
     @Option(
         names = {"-r", "--reference"},
@@ -160,7 +158,7 @@ final class MandateCommand {
 
     @Override
     public Integer call() {
-      return getGrants().printStatus(file, reference);
+      return getGrants().printStatus(draw, reference);
     }
   }
 }

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the commands of mandates and of holds share. */
 record PayeeGrants(Grant.Kind kind, WalletOptions options, Output output) {
-  static final String FILE_DESCRIPTION = "The file that the payer has sent.";
-
   private record StatusReport(Hash grantId, Grant.Terms terms, GrantStatus status) {}
 
   private record EndReport(Hash grantId, Grant.Terms terms) {}
@@ -89,32 +87,32 @@ record PayeeGrants(Grant.Kind kind, WalletOptions options, Output output) {
     return 0;
   }
 
-  int drawPayment(Path file, String amountText, Supplier<String> reference) {
-    GrantChain grants = readEvidence(file).grants();
+  int drawPayment(DrawOptions draw, String amountText, Supplier<String> reference) {
+    GrantChain grants = readEvidence(draw.file).grants();
     Amounts amounts = options.readAmounts();
     long amount = amounts.parse(amountText);
     try (Wallet wallet = options.open()) {
       PaymentResult result =
           kind == Grant.Kind.HOLD
-              ? wallet.getPayee().capture(grants, amount, reference.get())
-              : wallet.getPayee().charge(grants, amount, reference.get());
+              ? draw.getPayee(wallet).capture(grants, amount, reference.get())
+              : draw.getPayee(wallet).charge(grants, amount, reference.get());
       return PaymentReport.fromResult(result, amounts).print(output, formatLookupCommand());
     }
   }
 
   /** Prints the payment of {@code reference} or, without one, the verified grant and its status. */
-  int printStatus(Path file, @Nullable String reference) {
-    GrantEvidence evidence = readEvidence(file);
+  int printStatus(DrawOptions draw, @Nullable String reference) {
+    GrantEvidence evidence = readEvidence(draw.file);
     GrantChain grants = evidence.grants();
     Amounts amounts = options.readAmounts();
     if (reference != null) {
       PaymentLookup lookup =
-          options.readWallet(options.timeout, it -> it.getPayee().getCharge(grants, reference));
+          options.readWallet(options.timeout, it -> draw.getPayee(it).getCharge(grants, reference));
       return PaymentStatusCommand.printLookup(
           output, amounts, lookup, grants.requireRecipient(), reference, formatLookupCommand());
     }
     GrantStatus status =
-        options.readWallet(options.timeout, it -> it.getPayee().verifyGrant(evidence));
+        options.readWallet(options.timeout, it -> draw.getPayee(it).verifyGrant(evidence));
     boolean isActive = status.state() == GrantStatus.State.ACTIVE;
     output.printResult(
         new StatusReport(grants.terms().computeId(), grants.terms(), status),

@@ -7,8 +7,6 @@ import io.nereid.client.rpc.DrawClient;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.GrantClient;
 import io.nereid.client.rpc.NetworkClient;
-import io.nereid.protocol.api.ApiException;
-import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
@@ -21,27 +19,34 @@ import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /**
  * Draws payments from other channels, under the mandates and holds whose grantee is this wallet's
- * key. Owned by the event loop, like {@link AsyncWallet}. An invalid argument throws at once.
+ * key and whose recipient is its channel. Owned by the event loop, like {@link AsyncWallet}. An
+ * invalid argument throws at once.
  */
 public final class Payee {
-  public static final int MAX_OPEN_CALLS = 8_192;
-
   private final WalletContext wallet;
-
-  /** A payer's draws compete for one sequence, so each waits for the earlier ones. */
-  private final Map<Address, CompletableFuture<?>> lastCallsByPayer = new HashMap<>();
-
-  private int openCallCount;
+  private final DrawQueue queue;
+  private final Address recipient;
 
   Payee(WalletContext wallet) {
+    this(wallet, new DrawQueue(), wallet.owner().channel());
+  }
+
+  private Payee(WalletContext wallet, DrawQueue queue, Address recipient) {
     this.wallet = wallet;
+    this.queue = queue;
+    this.recipient = recipient;
+  }
+
+  /**
+   * Returns the payee that draws for {@code channel}, in place of the wallet's own. Thread-safe.
+   */
+  public Payee withRecipient(Address channel) {
+    return new Payee(wallet, queue, channel);
   }
 
   /**
@@ -110,25 +115,7 @@ public final class Payee {
 
   private CompletableFuture<PaymentResult> drawPayment(
       GrantChain grants, long amount, String reference, Duration timeout) {
-    DrawCall call = createCall(grants, amount, reference, timeout);
-    if (openCallCount >= MAX_OPEN_CALLS) {
-      throw new ApiException(
-          ErrorCode.OVERLOADED, MAX_OPEN_CALLS + " draws are in progress, which is the limit");
-    }
-    Address payer = grants.terms().channel();
-    CompletableFuture<?> turn = getLastCall(payer);
-    CompletableFuture<PaymentResult> result = call.drawPayment(turn);
-    CompletableFuture<?> end = CompletableFuture.allOf(turn, result).exceptionally(unused -> null);
-    openCallCount++;
-    lastCallsByPayer.put(payer, end);
-    var unused =
-        end.thenRun(
-            () -> {
-              openCallCount--;
-              lastCallsByPayer.remove(payer, end);
-            });
-    // A caller's cancellation must not end the turn while the call runs.
-    return result.copy();
+    return queue.addCall(grants.terms().channel(), createCall(grants, amount, reference, timeout));
   }
 
   private CompletableFuture<Void> revokeGrant(GrantChain grants, Duration timeout) {
@@ -136,7 +123,7 @@ public final class Payee {
     Deadline deadline = createDeadline(timeout);
     NetworkClient network = wallet.network();
     Address payer = grants.terms().channel();
-    return Futures.limitWait(wallet.getLoop(), getLastCall(payer), timeout)
+    return Futures.limitWait(wallet.getLoop(), queue.waitForCalls(payer), timeout)
         .thenCompose(
             unused ->
                 network.getTopologyFollower().discoverZone(payer.zone(), deadline.getRemaining()))
@@ -154,15 +141,11 @@ public final class Payee {
             });
   }
 
-  private CompletableFuture<?> getLastCall(Address payer) {
-    return lastCallsByPayer.getOrDefault(payer, CompletableFuture.completedFuture(null));
-  }
-
   private DrawCall createCall(GrantChain grants, long amount, String reference, Duration timeout) {
     requireGrantee(grants);
     String canonical = References.canonicalize(References.requireValid(reference));
     RefundReference.requireUnreserved(canonical);
-    Payment payment = new Payment(grants.requireRecipient(), amount, canonical);
+    Payment payment = new Payment(recipient, amount, canonical);
     return new DrawCall(wallet, grants, payment, createDeadline(timeout));
   }
 
@@ -174,6 +157,11 @@ public final class Payee {
       throw new IllegalArgumentException(
           "the grant is for key %s of network %s, expected key %s of network %s"
               .formatted(terms.grantee(), terms.networkId(), key, networkId));
+    }
+    // A payer could otherwise authorize this key to pay another channel of the payer's own.
+    if (!recipient.equals(terms.recipient())) {
+      throw new IllegalArgumentException(
+          "the grant's recipient is " + terms.recipient() + ", expected " + recipient);
     }
   }
 

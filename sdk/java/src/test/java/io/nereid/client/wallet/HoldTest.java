@@ -17,6 +17,7 @@ import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.StateOpening;
 import io.nereid.protocol.channel.Totals;
 import io.nereid.protocol.channel.Transfer;
+import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.SigningKey;
@@ -183,6 +184,21 @@ class HoldTest extends DrawFixture {
       assertThatThrownBy(() -> getPayee().verifyGrant(evidence, TIMEOUT))
           .hasMessageContaining("expected equal limits and a start");
     }
+  }
+
+  @Test
+  void payeeRejectsAHoldThatPaysAnotherChannelUnlessItExpectsThat() {
+    Address other = TestWallet.withHomeKey(cluster, 0).getAddress();
+    HoldOptions options = new HoldOptions(other, shop.getAddress().key(), 10, LIFETIME, "ride");
+    GrantEvidence evidence = alice.join(alice.getCore().placeHold(options, TIMEOUT));
+
+    assertThatThrownBy(() -> getPayee().verifyGrant(evidence, TIMEOUT))
+        .hasMessageContaining("recipient is " + other);
+    assertThatThrownBy(() -> capture(evidence.grants(), 10, "fare"))
+        .hasMessageContaining("recipient is " + other);
+    Payee agent = getPayee().withRecipient(other);
+    assertThat(shop.join(agent.capture(evidence.grants(), 10, "fare", TIMEOUT)).status())
+        .isEqualTo(Status.FINAL);
   }
 
   @Test

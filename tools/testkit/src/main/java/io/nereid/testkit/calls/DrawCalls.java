@@ -31,7 +31,7 @@ record DrawCalls(CallFixture fixture, CallTimer timer, CliCalls cli, HttpCalls h
     List<GrantChain> holds = new ArrayList<>();
     try (Wallet wallet = payer.openWallet();
         Wallet granteeWallet = grantee.openWallet()) {
-      BlockingPayee payee = granteeWallet.getPayee();
+      BlockingPayee payee = granteeWallet.getPayee().withRecipient(recipient);
       Limits limits = new Limits(1, LIMIT, 0);
       timeSdkCall(
           "create a mandate",
@@ -120,19 +120,37 @@ record DrawCalls(CallFixture fixture, CallTimer timer, CliCalls cli, HttpCalls h
                 "-o",
                 hold.apply(index)));
     IntFunction<List<Object>> charge =
-        index -> List.of("mandate", "charge", mandate.apply(index), 1, "-r", "charge-cli-" + index);
+        index ->
+            List.of(
+                "mandate",
+                "charge",
+                mandate.apply(index),
+                1,
+                "-r",
+                "charge-cli-" + index,
+                "--recipient",
+                recipient);
     timeCommand("charge", paymentCount, grantee, charge);
     timeCommand("repeat a charge", paymentCount, grantee, charge);
     timeCommand(
         "capture",
         paymentCount,
         grantee,
-        index -> List.of("hold", "capture", hold.apply(index), 1, "-r", "capture-cli-" + index));
+        index ->
+            List.of(
+                "hold",
+                "capture",
+                hold.apply(index),
+                1,
+                "-r",
+                "capture-cli-" + index,
+                "--recipient",
+                recipient));
     timeCommand(
         "grant status",
         paymentCount,
         grantee,
-        index -> List.of("hold", "status", hold.apply(index)));
+        index -> List.of("hold", "status", hold.apply(index), "--recipient", recipient));
     timeCommand(
         "end a mandate",
         paymentCount,

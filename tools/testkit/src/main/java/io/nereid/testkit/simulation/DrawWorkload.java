@@ -100,7 +100,8 @@ final class DrawWorkload {
 
     void drawPayment(
         GrantChain grant, long amount, String reference, Consumer<PaymentResult> callback) {
-      Payee payee = Objects.requireNonNull(wallet).getPayee();
+      Payee payee =
+          Objects.requireNonNull(wallet).getPayee().withRecipient(grant.requireRecipient());
       Futures.observe(
           host.getLoop(),
           grant.terms().kind() == Grant.Kind.HOLD

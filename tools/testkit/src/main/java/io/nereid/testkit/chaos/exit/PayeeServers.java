@@ -48,7 +48,7 @@ final class PayeeServers implements AutoCloseable {
   }
 
   BlockingPayee getPayee() {
-    return wallets.getFirst().getPayee();
+    return wallets.getFirst().getPayee().withRecipient(shop);
   }
 
   GrantChain createMandate(Wallet payer, Limits limits, String label) {
@@ -72,7 +72,12 @@ final class PayeeServers implements AutoCloseable {
     for (Wallet wallet : wallets) {
       drawers.add(
           index ->
-              drawPayment(wallet.getPayee(), grant, amount, formatReference(grant, index)).debit()
+              drawPayment(
+                          wallet.getPayee().withRecipient(shop),
+                          grant,
+                          amount,
+                          formatReference(grant, index))
+                      .debit()
                   != null);
     }
     drawers.add(index -> drawTwice(grant, amount, formatReference(grant, index)));
