@@ -50,6 +50,30 @@ A model-run review of the zone's rules for splits found that a lone member under
 device could watch the channel's activity. Members from keys without a channel could also fill the collector. Both are now answered alone. The review found no fault in the ledger's
 handling of version 2 evidence, and `GrantEvidenceTest` now covers it.
 
+## Draws
+
+A payee signs whole transfers, so that every signature still covers a state, but may not read the channel. Only the reservation was compared by running both ways.
+
+| Decision | Reason | Rejected |
+| --- | --- | --- |
+| `prepare` searches and builds on one head | Two terms for a reference either share a sequence, or the later search finds the first. The zone needs no table, and the payer's own payment counts too | A set of charged references for each grant, which grows without a bound and misses a replaced mandate |
+| The opening travels encrypted, under a key for each transfer | The leader keeps nothing between the requests, and a draw survives a leader change | A table of prepared openings, which a payee can fill |
+| The zone signs `unpaid`, with the request's nonce | A gateway sees openings, so it could build terms on a later head and have a reference charged twice. The first draft had no nonce, and a model-labelled review showed that a replayed answer makes a paid charge `not_found` | |
+| The payee stores a draw before it sends it | Exactly-once does not need it, but a truthful refusal does: after a crash, an earlier draw can succeed once a freeze or a hold has ended | Waiting 30 s after each start before any refusal |
+| `/v1/transfers` rejects new draws | `invalid_totals` against any later refusal is a free binary search for the totals | |
+| Funds are checked last for a draw | With its own zone down, a payee could compare `insufficient_funds` with `link_down` | |
+| An ended grant shows only the grantee's own payments | The zone keeps no ended rows, so it cannot tell one from a mandate that a revoked device has just signed. It must still show the last capture, which deletes the row | Keeping ended rows |
+| Cancellations skip draws, and a payee has its own share of refusals | Each let a payer block its holds | |
+| Holds take turns at the sequence, with 1 s between turns | With only "once in 10 s" for each hold, 10 holds would stop a channel for good. With only a limit for each channel, the payer's own hold would take every turn | |
+| The SDK requires the recipient to be its own channel | The first version left that check to the caller, so a payer could have a capture pay its second channel | |
+| Ending a mandate takes its terms | By id it relied on the unsigned list, and returned normally if a gateway omitted the row | |
+
+**The reservation.** In the simulator a payer pays every millisecond for 1 s, and a capture starts after 200 ms. Without the reservation it is not final when the payer stops; with it, it is.
+24 holds that conflict every 300 ms delay the payer's payments by at most 1.1 s.
+
+**Left.** Consecutive calls take 10 ms even when they only read, since `prepare` and the status share the leader's batches of read tokens; the fastest first call took 2 ms.
+A refusal near the net debit cap can still show whether a title covers an amount above the sender's share. A hold reserves nothing of a policy's limit.
+
 ## Cost
 
 A batch counts a submission by its signatures, so a round of grantees' transfers takes no longer to verify than one of owners'. Each party verifies a grant
