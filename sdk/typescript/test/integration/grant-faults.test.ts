@@ -18,7 +18,8 @@ import { createRandom } from '../scenarios/random-scenario.js';
 import { TestCluster, waitUntil } from '../support/test-cluster.js';
 import { assertStatus, copyStore, describeResult, listEntries, openWallet } from '../support/test-wallets.js';
 
-const REFERENCE_COUNT = 36;
+const QUIET_REFERENCE_COUNT = 12;
+const BUSY_REFERENCE_COUNT = 24;
 const ATTEMPT_COUNT = 4;
 const AMOUNT = 10n;
 const [firstSeed = 1, lastSeed = firstSeed] = (process.env.GRANT_SEEDS ?? '1-2').split('-').map(Number);
@@ -30,6 +31,8 @@ after(() => cluster.stop());
 class Actor {
   wallet!: Wallet;
   isFaulty = true;
+  /** Set by a late submission, so that its call ends without an outcome. The next call clears it. */
+  isOffline = false;
   readonly lateDeliveries: Promise<unknown>[] = [];
   #store: WalletStore = new MemoryStore();
   #restart: Promise<void> | undefined;
@@ -57,9 +60,10 @@ class Actor {
 
   readonly #sendRequest: Fetch = async (url, init) => {
     const isSubmission = /\/v1\/(transfers\/batch|draws)$/.test(url);
-    const fault = this.isFaulty ? this.chooseIndex(isSubmission ? 8 : 24) : -1;
-    if (fault === 0) throw new Error('the request was lost');
-    if (fault === 1) {
+    const fault = this.isFaulty ? this.chooseIndex(isSubmission ? 6 : 24) : -1;
+    if (fault === 0 || this.isOffline) throw new Error('the request was lost');
+    if (fault === 1 || (isSubmission && fault === 4)) {
+      this.isOffline = isSubmission;
       const delivery = sleep(this.chooseIndex(1500)).then(() => fetch(url, { ...init, signal: null }));
       this.lateDeliveries.push(delivery.then((response) => response.arrayBuffer()));
       throw new Error('the request is late');
@@ -106,16 +110,16 @@ async function runSeed(seed: number): Promise<string> {
   const runCalls = async (index: number) => {
     const isSplit = index % 2 === 0;
     const isExclusive = index % 3 !== 0;
-    const chooseActor = () => actors[chooseIndex(isSplit ? 2 : 3)] as Actor;
+    const chooseActor = () => (!isSplit && chooseIndex(3) > 0 ? payee : actors[chooseIndex(2)]) as Actor;
     const terms = { grant, recipient: shop.address, amount: AMOUNT, reference: `order-${index}` };
     const results: (PaymentResult | PaymentStatus)[] = [];
     let actor = chooseActor();
-    await sleep(chooseIndex(4000));
     if (index % 3 === 0)
       assertStatus(await sponsor.pay({ recipient: channel.address, amount: AMOUNT }), 'final');
     while (results.length < ATTEMPT_COUNT) {
       if (!isExclusive) actor = chooseActor();
       await (chooseIndex(12) === 0 && actor.restart());
+      actor.isOffline = false;
       const { wallet } = actor;
       const options = { timeoutMillis: 1 + chooseIndex(600) };
       const isLookup = results.length > 0 && chooseIndex(2) === 0;
@@ -141,12 +145,22 @@ async function runSeed(seed: number): Promise<string> {
     }
     return { terms, isSplit, results, isUnpaid: false };
   };
-  const histories = await Promise.all(Array.from({ length: REFERENCE_COUNT }, (_, index) => runCalls(index)));
+  const waitForDeliveries = () => Promise.all(actors.flatMap((actor) => actor.lateDeliveries));
+  const histories = [];
+  // On a quiet channel no other payment takes a late transfer's sequence, so it is signed when it arrives.
+  while (histories.length < QUIET_REFERENCE_COUNT) {
+    histories.push(await runCalls(histories.length));
+    await waitForDeliveries();
+  }
+  const busyCalls = Array.from({ length: BUSY_REFERENCE_COUNT }, (_, index) =>
+    sleep(chooseIndex(3000)).then(() => runCalls(QUIET_REFERENCE_COUNT + index)),
+  );
+  histories.push(...(await Promise.all(busyCalls)));
 
   // With funds, any transfer that is still valid is signed when it arrives.
-  for (const actor of actors) actor.isFaulty = false;
+  for (const actor of actors) actor.isFaulty = actor.isOffline = false;
   assertStatus(await sponsor.pay({ recipient: channel.address, amount: 500n }), 'final');
-  await Promise.all(actors.flatMap((actor) => actor.lateDeliveries));
+  await waitForDeliveries();
   const debits = await listEntries(channel.debits);
   for (const { terms, isSplit, results, isUnpaid } of histories) {
     const description = `${terms.reference}: ${results.map(describeResult).join(', ')}`;
