@@ -74,6 +74,19 @@ A payee signs whole transfers, so that every signature still covers a state, but
 **Left.** Consecutive calls take 10 ms even when they only read, since `prepare` and the status share the leader's batches of read tokens; the fastest first call took 2 ms.
 A refusal near the net debit cap can still show whether a title covers an amount above the sender's share. A hold reserves nothing of a policy's limit.
 
+## TypeScript and the console
+
+| Decision | Reason | Rejected |
+| --- | --- | --- |
+| The store keeps a split's parts while any transfer of it is unresolved | It keeps no final states, so a pending later member would be listed under its derived reference and its own amount | Keeping the first member's state |
+| The feed's reader checks only the last header and the leaves | They prove every term. It reads 20,000 credits in 1.4 s, where a stream, which verifies each signature, takes 5.6 s. It builds no receipts, so it needs no signature of a transfer | Java's checks of every signature |
+| A shop asks for a grant by a link to the wallet, and gets the evidence back in a fragment | Neither needs a route on the other, and no server logs a fragment | Copying JSON between pages |
+| The wallet remembers each approved link | A label is idempotent only while its grant is open, so the browser's Back button could place a finished hold again, which only its payee can release | |
+| The example shop hides a charge's reference | Its first version passed the merchant server's object to the shopper, who could pay 0.01 under a queued capture's reference | |
+
+**The random fault test** first ran 36 references at once on one channel. It passed with the check for a live earlier draw removed, because another payment always took the late draw's sequence.
+With 12 references in turn before the concurrent ones, 3 of 5 seeds fail for that change. The real code passed seeds 1 to 14.
+
 ## Cost
 
 A batch counts a submission by its signatures, so a round of grantees' transfers takes no longer to verify than one of owners'. Each party verifies a grant

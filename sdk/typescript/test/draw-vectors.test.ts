@@ -3,7 +3,10 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import {
   encode,
+  formatAddress,
   Genesis,
+  GrantEvidence,
+  MemoryStore,
   type Json,
   SigningKey,
   Transfer,
@@ -12,7 +15,8 @@ import {
 } from '../src/index.js';
 import { signDrawRequest, signGrantQuery, verifyPreparedDraw } from '../src/payee/draw-client.js';
 import { Draw, DrawRequest, GrantQuery, GrantStatusView, PreparedDraw } from '../src/protocol/draw-types.js';
-import { readJson } from './support/fixtures.js';
+import { createClient } from './support/fake-network.js';
+import { evidenceVectors, readJson } from './support/fixtures.js';
 
 const vectors = readJson('test-vectors/draws.json') as Record<
   'genesis' | 'draw' | 'draw_request' | 'grant_query' | 'grant_status',
@@ -44,4 +48,30 @@ test('signs the same bytes of a request, a draw and a query', async () => {
     GrantStatusView.toJson(GrantStatusView.fromJson(vectors.grant_status)),
     vectors.grant_status,
   );
+});
+
+test("the seal of a payer's zone ends its mandate", async () => {
+  const nereid = createClient(({ pathname }) =>
+    pathname === '/v1/ledger/head'
+      ? Response.json(evidenceVectors.heads.recipient_retired_and_sealed)
+      : Promise.reject(new Error('unreachable')),
+  );
+  const key = SigningKey.fromSeed(vectors.payee_seed);
+  const { address, payee } = await nereid.openWallet({ key, zone: 0, store: new MemoryStore() });
+  const { grant: mandate } = GrantQuery.fromJson(vectors.grant_query).grants;
+  const channel = formatAddress(1, SigningKey.generate().publicKey);
+  const terms = { ...mandate.terms, networkId: nereid.networkId, channel, recipient: address };
+  const { inclusion } = GrantEvidence.fromJson(
+    (readJson('test-vectors/grants.json') as Record<string, Json>).grant_evidence,
+  );
+  const params = {
+    grant: { grants: { grant: { ...mandate, terms } }, inclusion },
+    amount: 1n,
+    reference: 'May',
+  };
+
+  assert.equal((await payee.getGrantStatus(params.grant)).state, 'zone_sealed');
+  assert.equal((await payee.charge(params)).status, 'not_sent');
+  assert.equal((await payee.getCharge(params)).status, 'unknown');
+  await payee.endMandate(params.grant);
 });

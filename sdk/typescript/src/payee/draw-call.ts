@@ -68,7 +68,7 @@ export class DrawCall {
       const openDraw = this.#openDraw ?? this.parts.state.draws.find(this.#key);
       if (openDraw) this.#requireSameAmount(openDraw.transfer.terms.amount);
       if (openDraw) return { ...this.terms, status: 'unknown', cause };
-      if (cause instanceof TimeoutError || cause instanceof StoreError)
+      if (cause instanceof TimeoutError || cause instanceof StoreError || cause instanceof ZoneSealedError)
         return { ...this.terms, status: 'not_sent', cause };
       throw cause;
     }

@@ -1,10 +1,10 @@
 import { verifyWhenConfirmed } from '../client/confirmation.js';
 import { type CallOptions, waitUnlessAborted } from '../client/deadline.js';
 import type { Network } from '../client/network.js';
-import { type Address, parseAddress } from '../encoding/address.js';
+import { type Address, address, parseAddress } from '../encoding/address.js';
 import { checkField } from '../encoding/codec.js';
 import { type Hex, positiveU64 } from '../encoding/primitives.js';
-import { InputError, NereidError, ZoneSealedError } from '../errors.js';
+import { InputError, NereidError, requireEvidence, ZoneSealedError } from '../errors.js';
 import { GrantEvidence } from '../protocol/channel-types.js';
 import type { GrantStatusView } from '../protocol/draw-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
@@ -41,29 +41,49 @@ export interface PayeeParts {
   readonly runCall: <T>(options: CallOptions, run: (signal: AbortSignal) => Promise<T>) => Promise<T>;
 }
 
-/** Draws payments from other channels, under the mandates and holds whose grantee is a wallet's key. */
+/** The draws in progress. A payer's draws compete for one sequence, so each waits for the earlier ones. */
+interface OpenCalls {
+  readonly lastByPayer: Map<Address, Promise<unknown>>;
+  count: number;
+}
+
+/** Draws payments from other channels, under the mandates and holds that name a wallet's key and channel. */
 export class Payee {
   readonly #parts: PayeeParts;
-  /** A payer's draws compete for one sequence, so each waits for the earlier ones. */
-  readonly #lastCallsByPayer = new Map<Address, Promise<unknown>>();
-  #callCount = 0;
+  readonly #recipient: Address;
+  readonly #calls: OpenCalls;
 
   /** Applications use `Wallet.payee`. */
-  constructor(parts: PayeeParts) {
+  constructor(
+    parts: PayeeParts,
+    recipient = parts.state.address,
+    calls: OpenCalls = { lastByPayer: new Map(), count: 0 },
+  ) {
     this.#parts = parts;
+    this.#recipient = recipient;
+    this.#calls = calls;
+  }
+
+  /** Returns the payee that draws for the channel `recipient`, in place of the wallet's own. */
+  withRecipient(recipient: Address): Payee {
+    return new Payee(
+      this.#parts,
+      parseAddress(checkField('recipient', address, recipient)).address,
+      this.#calls,
+    );
   }
 
   /**
-   * Verifies that the payer's zone has logged a grant from which this wallet draws to its own channel, or to
-   * `recipient`. The caller checks its kind and expiry, `available`, and that no other order has its `id`.
+   * Verifies that the payer's zone has logged the grant, and that a hold can be captured whole and at once. The
+   * caller checks its kind and expiry, `available`, and that no other order has its `id`.
    */
-  async verifyGrant(
-    grant: GrantEvidence,
-    { recipient = this.#parts.state.address, ...options }: CallOptions & { recipient?: Address } = {},
-  ): Promise<GrantStatus> {
-    const terms = this.#checkGrant(grant);
-    if (terms.recipient !== parseAddress(recipient).address)
-      throw new InputError(`it pays ${terms.recipient}, expected ${recipient}`, 'grant');
+  async verifyGrant(grant: GrantEvidence, options: CallOptions = {}): Promise<GrantStatus> {
+    const { kind, limits, startsAt } = this.#checkGrant(grant);
+    const { time } = grant.inclusion.block.header;
+    requireEvidence(
+      kind !== 'hold' || (limits.paymentLimit === limits.periodLimit && startsAt <= time),
+      `the hold of ${limits.periodLimit} has payment_limit ${limits.paymentLimit} and starts_at ${startsAt}, expected its total and at most ${time}`,
+    );
     return this.#parts.runCall(options, async (signal) => {
       await verifyWhenConfirmed(() => this.#parts.network.verifier.verifyGrant(grant), signal);
       return this.getGrantStatus(grant, { ...options, signal });
@@ -122,21 +142,21 @@ export class Payee {
     const { channel: payer } = this.#checkGrant(params.grant, kind);
     checkField('amount', positiveU64, params.amount);
     const reference = checkReference(params.reference);
-    if (this.#callCount >= MAX_CALL_COUNT)
+    if (this.#calls.count >= MAX_CALL_COUNT)
       throw new NereidError(`${MAX_CALL_COUNT} draws are already in progress`);
     return this.#parts.runCall(options, async (signal) => {
       const call = this.#createCall({ ...params, reference }, signal);
-      const turn = this.#lastCallsByPayer.get(payer) ?? Promise.resolve();
+      const turn = this.#calls.lastByPayer.get(payer) ?? Promise.resolve();
       const result = call.drawPayment(turn);
       const end = Promise.allSettled([turn, result]).then(() => {
-        if (this.#lastCallsByPayer.get(payer) === end) this.#lastCallsByPayer.delete(payer);
+        if (this.#calls.lastByPayer.get(payer) === end) this.#calls.lastByPayer.delete(payer);
       });
-      this.#lastCallsByPayer.set(payer, end);
-      this.#callCount++;
+      this.#calls.lastByPayer.set(payer, end);
+      this.#calls.count++;
       try {
         return await call.waitForFinality(await result);
       } finally {
-        this.#callCount--;
+        this.#calls.count--;
       }
     });
   }
@@ -150,7 +170,7 @@ export class Payee {
   }
 
   #waitForCalls(payer: Address, signal: AbortSignal): Promise<unknown> {
-    return waitUnlessAborted(this.#lastCallsByPayer.get(payer) ?? Promise.resolve(), signal);
+    return waitUnlessAborted(this.#calls.lastByPayer.get(payer) ?? Promise.resolve(), signal);
   }
 
   #createClient({ grants }: GrantEvidence): DrawClient {
@@ -160,23 +180,15 @@ export class Payee {
   #createCall({ grant, amount, reference }: DrawParams, signal: AbortSignal): DrawCall {
     const { network, key, state } = this.#parts;
     const parts = { client: this.#createClient(grant), key, state, currency: network.genesis.currency };
-    return new DrawCall(
-      parts,
-      { recipient: grant.grants.grant.terms.recipient as Address, amount, reference },
-      signal,
-    );
+    return new DrawCall(parts, { recipient: this.#recipient, amount, reference }, signal);
   }
 
   #checkGrant(grant: GrantEvidence, expectedKind?: GrantTerms['kind']): GrantTerms {
     const { terms } = checkField('grant', GrantEvidence, grant).grants.grant;
     const { key, state } = this.#parts;
-    if (
-      terms.kind === 'device' ||
-      terms.recipient === undefined ||
-      terms.kind !== (expectedKind ?? terms.kind)
-    )
+    if (terms.kind === 'device' || terms.kind !== (expectedKind ?? terms.kind))
       throw new InputError(
-        `it is a ${terms.kind}, expected a ${expectedKind ?? 'mandate or a hold'} with a recipient`,
+        `it is a ${terms.kind}, expected a ${expectedKind ?? 'mandate or a hold'}`,
         'grant',
       );
     if (terms.grantee !== key.publicKey || terms.networkId !== state.networkId) {
@@ -185,6 +197,9 @@ export class Payee {
         'grant',
       );
     }
+    // A payer could otherwise authorize this key to pay another channel of the payer's own.
+    if (terms.recipient !== this.#recipient)
+      throw new InputError(`it pays ${terms.recipient}, expected ${this.#recipient}`, 'grant');
     return terms;
   }
 }

@@ -1,5 +1,7 @@
 // Mandates and holds on real processes.
 import assert from 'node:assert/strict';
+import { readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
 import { after, test } from 'node:test';
 import {
   GrantEvidence,
@@ -101,6 +103,53 @@ test("a hold reserves its money, also after its device's revocation, until the s
   assertStatus(toll, 'final');
   assert.equal(describeResult(await capture(1n, 'tip')), 'grant_ended');
   assert.equal(await spend(3750n), 'final');
+});
+
+test('a payee draws only for the recipient that it names, and learns of an exit', async () => {
+  const { shopper, shop, shopKey, hold } = await createParties(10_000n);
+  const other = await openWallet(cluster);
+  const grant = await shopper.placeHold({ ...hold, recipient: other.address, grantee: shopKey.publicKey });
+  const params = { grant, amount: 10n, reference: 'fare' };
+  await assert.rejects(shop.payee.verifyGrant(grant), /grant: it pays/);
+  await assert.rejects(shop.payee.capture(params), /grant: it pays/);
+  const payee = shop.payee.withRecipient(other.address);
+  const { terms, signature } = grant.grants.grant;
+  for (const change of [{ startsAt: terms.expiresAt }, { limits: { ...terms.limits, paymentLimit: 1n } }]) {
+    const grants = { grant: { terms: { ...terms, ...change }, signature } };
+    await assert.rejects(payee.verifyGrant({ ...grant, grants }), /expected its total/);
+  }
+  assertStatus(await payee.capture(params), 'final');
+
+  await shopper.exit();
+
+  await waitUntil('the exit', async () => (await payee.getGrantStatus(grant)).state === 'exited');
+  assert.equal(describeResult(await payee.capture({ ...params, reference: 'tip' })), 'grant_ended');
+  assert.equal(await other.getBalance(), 10n);
+});
+
+test("this SDK and the CLI use each other's grants and split invoices", async () => {
+  const { shopper, shop, hold } = await createParties(10_000n);
+  const runWallet = async (command: string) =>
+    (await cluster.runCli('wallet', ...command.split(' '), '-w', 'cli')).trim();
+  await runWallet('create');
+  await runWallet('deposit 10');
+
+  await runWallet(`mandate create ${shop.address} --period-limit 1 --period 30d --label club -o club.json`);
+  const grant = GrantEvidence.fromJson(
+    JSON.parse(await readFile(join(cluster.directory, 'club.json'), 'utf8')),
+  );
+  assertStatus(await shop.payee.charge({ grant, amount: 100n, reference: 'May' }), 'final');
+  const evidence = await shopper.placeHold({ ...hold, recipient: grant.grants.grant.terms.channel });
+  await writeFile(join(cluster.directory, 'ride.json'), JSON.stringify(GrantEvidence.toJson(evidence)));
+  await runWallet('hold capture ride.json 62.50');
+  await runWallet('hold void ride.json');
+  const shares = [{ recipient: shopper.address, amount: 50n }];
+  const invoice = await shop.createInvoice({ amount: 200n, reference: 'order-1', shares });
+  await runWallet(`pay ${invoice.uri} 2.00`);
+
+  assert.equal((await shop.getInvoiceState(invoice)).status, 'paid');
+  assert.deepEqual((await shopper.listGrants()).grants, []);
+  assert.deepEqual(await Promise.all([shopper.getBalance(), shop.getBalance()]), [3800n, 250n]);
 });
 
 test('an expired hold captures nothing and releases its money', async () => {
