@@ -13,7 +13,9 @@ public final class Encoder {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private static final int MAX_SCRATCH_BYTES = 2 << 20;
+  /** Holds the JSON of the largest page. */
+  private static final int MAX_SCRATCH_BYTES = 4 << 20;
+
   private static final ThreadLocal<Encoder> SCRATCH = ThreadLocal.withInitial(Encoder::new);
 
   private boolean borrowed;

@@ -2,6 +2,7 @@ package io.nereid.runtime.netty;
 
 import io.nereid.protocol.codec.Bytes;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -56,8 +57,8 @@ abstract sealed class ResponseFormat {
 
   /** Writes each message as one buffer, which costs a fraction of Netty's header objects. */
   private static final class Http1 extends ResponseFormat {
-    /** A larger body is not copied. */
-    private static final int MAX_COPIED_BYTES = 16 << 10;
+    /** A larger message goes to a pooled buffer, since it may wait long for a slow client. */
+    private static final int MAX_HEAP_BYTES = 16 << 10;
 
     /** Without chunks, the connection's close ends a stream. */
     private final boolean isChunked;
@@ -108,8 +109,12 @@ abstract sealed class ResponseFormat {
     private static ByteBuf join(String prefix, byte[] body, String suffix) {
       byte[] start = prefix.getBytes(StandardCharsets.ISO_8859_1);
       byte[] end = suffix.getBytes(StandardCharsets.ISO_8859_1);
-      if (body.length > MAX_COPIED_BYTES) {
-        return Unpooled.wrappedBuffer(start, body, end);
+      if (body.length > MAX_HEAP_BYTES) {
+        return ByteBufAllocator.DEFAULT
+            .directBuffer(start.length + body.length + end.length)
+            .writeBytes(start)
+            .writeBytes(body)
+            .writeBytes(end);
       }
       byte[] joined = Arrays.copyOf(start, start.length + body.length + end.length);
       System.arraycopy(body, 0, joined, start.length, body.length);
