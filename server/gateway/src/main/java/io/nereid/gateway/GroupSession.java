@@ -165,6 +165,8 @@ final class GroupSession {
     if (noticeTime - expectedSince > SILENCE_NANOS
         || hasLeaderEndedSession
         || (isOwnSession && notice.index() > noticeCount)) {
+      // Calls or results may have been lost too, and would otherwise wait for their timeout.
+      zones.values().forEach(ZoneLeader::endTerm);
       startSession();
       applyStatuses(sender, notice.zones(), false);
     } else if (isOwnSession && notice.index() == noticeCount) {

@@ -60,6 +60,18 @@ class GroupSessionTest extends ScriptedNetwork {
   }
 
   @Test
+  void repeatsItsOpenCallsOnlyAfterALostNotice() {
+    var _ = send(createPayment(0));
+    settle();
+    sendEvents(0);
+    assertThat(listCalls(LEADER)).hasSize(1);
+
+    sendEvents(2);
+
+    assertThat(listCalls(LEADER)).hasSize(2).containsOnly(listCalls(LEADER).getFirst());
+  }
+
+  @Test
   void movesItsSubscriptionsToANewLeader() {
     announce(NEXT_LEADER, 2, 0);
 
