@@ -281,6 +281,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  /** Runs {@code task} after the input and the tasks of the current iteration, unless the loop is closed. */
+  void executeAfterIteration(Runnable task) {
+    if (!executor.isShutdown()) {
+      executor.executeAfterEventLoopIteration(() -> runGuarded(task));
+    }
+  }
+
   /** Flushes after the tasks queued so far, so that their writes share one system call. */
   void scheduleFlush(Channel channel) {
     if (unflushedChannels.isEmpty()) {

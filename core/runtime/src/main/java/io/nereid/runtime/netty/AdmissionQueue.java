@@ -169,8 +169,7 @@ final class AdmissionQueue {
     }
     isRoundScheduled = true;
     long dueTime = loop.nanoTime() + delay.toNanos();
-    loop.schedule(
-        delay,
+    Runnable round =
         () -> {
           isRoundScheduled = false;
           LoadShedder policy = shedder;
@@ -178,7 +177,9 @@ final class AdmissionQueue {
             policy.recordRound(loop.nanoTime() - dueTime);
           }
           runRound();
-        });
+        };
+    // The iteration's tasks include the writes of its payments and credits.
+    loop.schedule(delay, () -> loop.executeAfterIteration(round));
   }
 
   private void resetExcess() {

@@ -44,7 +44,7 @@ final class HandshakeQueue implements ServerTlsContext.Offloader {
     waiting.add(work);
     if (!isRunScheduled) {
       isRunScheduled = true;
-      loop.getExecutor().executeAfterEventLoopIteration(() -> loop.runGuarded(this::runWaiting));
+      loop.executeAfterIteration(this::runWaiting);
     }
   }
 
@@ -81,6 +81,6 @@ final class HandshakeQueue implements ServerTlsContext.Offloader {
   private void completeBatch(List<Runnable> completions) {
     batchCount--;
     startBatches();
-    completions.forEach(Runnable::run);
+    loop.executeAfterIteration(() -> completions.forEach(Runnable::run));
   }
 }
