@@ -101,3 +101,21 @@ Its loop was up to 60% busy. Whether its compiler, the pages or the gateway limi
 It had fetched `/v1/time` and converted samples for 5 s, so routes, calls and streams were compiled under the first load. It now sends whole visits to a private gateway in the same process, whose peers answer with samples.
 In the first 10 s of 400 visits a second on one core, a visit took 2,540 µs with the compiler after no warm-up, and 1,170 after one of 60 s; one run each. The compiler was not idle by then, so the warm-up ends after 30 s.
 It stops when clients come, so it does nothing for a restart at the peak.
+
+## Thread priorities and affinity
+
+Two loops that ran for 0.9 of a core together also waited 0.6 for one, on machines with 1.2 idle cores. The guess was that handshake workers took their cores. Mostly the tunnel does: its priority is higher, and the loops were preempted 3,200 to 3,900 times a second.
+Five machines alternated these settings every 2.5 s, at 1,875 visits a second each. The cells are means of the machines' medians.
+
+| Setting | The loops' wait, cores | Their timers' lateness, ms | Round trip to the leader, ms |
+| --- | --- | --- | --- |
+| None | 0.60 | 0.81 | 6.0 |
+| Workers at nice 5 and `SCHED_BATCH` | 0.58 | 0.85 | 6.2 |
+| The same, and loops with a time slice of 0.1 ms | 0.62 | 1.09 | 6.7 |
+| The same, and loops with `SCHED_BATCH` | 0.59 | 0.79 | 5.8 |
+| The same, and each process on two cores | 0.50 | 0.76 | 6.1 |
+| Workers with `SCHED_IDLE` | 0.49 | 0.69 | 5.8 |
+| The same, and each loop on its own core | 0.38 | 0.57 | 5.6 |
+
+None is used. The best gains 0.4 ms, and beside other busy programs a thread with `SCHED_IDLE` can starve for seconds, and hold up a safepoint.
+One process a machine would halve the compiling and some peer frames, but 25,000 streams exceed these machines' 20,000 descriptors a process.

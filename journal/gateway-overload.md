@@ -5,7 +5,9 @@
 A gateway stopped accepting only while input had waited 10 ms. A visit's payment follows its accept by half a second, so that signal comes too late: the gateway admits a burst at the speed of its handshakes, and the
 payments then queue. It served history at any load. At full size, one machine that had lost 1.9 of its 4 cores kept its sixteenth of the visits, and they waited up to 16 s in its backlog.
 
-## The design
+## The first design: pacing by utilization
+
+It is deleted; [the last section](#admission-by-iterations-and-by-the-peers-load) has the present one.
 
 One signal decides: the share of time in which the loops do not wait for events, averaged over half a second.
 
@@ -103,3 +105,31 @@ A refused visit costs almost as many packets as a served one. It opens about thr
 
 After a restart, a gateway listened again after 9 s, and its compiler was still busy 40 s later. In the second row's run, clients backed off to only 2 to 4 s. Each also read the ledger's head every 3 s, since its first connections
 had been refused; a reset now ends that.
+
+## Admission by iterations, and by the peers' load
+
+At full size the pacer refused work at the ordinary load. The generators counted 2,650 broken first reads and 2,270 hedged handshakes a second, and the slowest 1% of the payments waited 0.8 to 1 s for a connection.
+The gateways' own counters showed up to 4,450 resets a second, but they were inflated: a refused scrape made a counter's total look like its increase.
+
+- A loop's busy time includes preemption. Each of its sends wakes the machine's tunnel, which has a higher priority, so a loop that used half a core counted as 60 to 90% busy. A loop at 100% still takes more, in larger batches.
+- A reset meant both "try another" and "back off". The SDK tried one other and then waited 0.5 s or more, which was too little for one slow gateway, and too much for a general overload.
+- A shed page came back up to seven times, to the same gateway. That costs more than serving it.
+
+| Change | Reason |
+| --- | --- |
+| A loop admits 8 connections in each iteration | It needs no controller and wastes no idle time. In the steady state an iteration does 8 visits' work, which bounds the delay of admitted requests |
+| A gateway deflects a share of its connections while its timers are 1.5 times later than the median gateway's | The absolute limits above failed when all hosts were slow. Half of the gateways are always below the median, so this rule cannot throttle the network |
+| An orderly close means "next gateway", and a reset "back off" | It needs no handshake. The reset has one packet fewer, so it serves the larger case |
+| Each admitted connection pays for one page | A visit's page is never shed, and a flood on few connections still is |
+| 512 accepts an iteration instead of 64 | The accept queues no longer overflow |
+
+The medians come from a zone's leader, since gateways have no connections to each other. Marking a client's second attempt instead was rejected: if all gateways are slow, every visit would then open two connections.
+
+The question for separate machines was whether this holds the ordinary load and a surge. They had a third of the full size, and a signature check took 49 to 52 µs. One run each; the earlier rows are from other hosts.
+
+| Admission | At 9,375 a second | Offered 33,000 a second: final a second | Admitted payments' p99, before; during | Normal after | Accept queue overflows a second |
+| --- | --- | --- | --- | --- | --- |
+| Paced | p50 55 and p99 245 ms | 6,800 | 111; 877 ms | 8 s | 44,000 |
+| **By iterations** | p50 43, p99 91 and p99.9 140 ms; no late connection or shed page | 11,730 | 83; 322 ms | 4 s | 0 |
+
+For the last minute of the first run, one machine lost 1.4 of its 4 cores. Its traffic fell to 25,200 packets a second against 33,800 on the others, which took 2,090 payments a second instead of 1,875.
