@@ -25,6 +25,11 @@ public interface EventLoop extends Executor {
     return 0;
   }
 
+  /** Returns true while the collector lags, so that work which allocates much should wait. */
+  default boolean isHeapAboveTarget() {
+    return false;
+  }
+
   /** Returns a generator that is cryptographically strong outside simulation. */
   RandomGenerator getRandom();
 

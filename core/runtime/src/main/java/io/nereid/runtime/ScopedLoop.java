@@ -62,6 +62,11 @@ public final class ScopedLoop implements EventLoop, Cancellable {
   }
 
   @Override
+  public boolean isHeapAboveTarget() {
+    return loop.isHeapAboveTarget();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return loop.getRandom();
   }

@@ -270,6 +270,26 @@ class ReadOverloadTest {
     }
   }
 
+  @Test
+  void leaderFetchesOneLargePageASecondWhileItsCollectorLags() {
+    NodeId leader = cluster.waitForLeader(0);
+    Account recipient = new Account(cluster, 0, 0);
+    cluster.await(
+        alice.sendBatch(leader, alice.signPipeline(Collections.nCopies(200, recipient), 1)));
+    HttpRequest largePage = alice.createRead("/states", Map.of("limit", "100"), alice.key, null);
+    HttpRequest smallPage = alice.createRead("/states", Map.of("limit", "10"), alice.key, null);
+    simulation.getHost(leader).setHeapAboveTarget(true);
+
+    for (int round = 0; round < 2; round++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(Stream.of(largePage, largePage, smallPage))
+          .map(page -> cluster.fetch(leader, page).status())
+          .containsExactly(200, ErrorCode.OVERLOADED.getHttpStatus(), 200);
+    }
+    simulation.getHost(leader).setHeapAboveTarget(false);
+    assertThat(cluster.fetch(leader, largePage).status()).isEqualTo(200);
+  }
+
   /** Returns 0 unless {@code query} reads a page. */
   private static int getPageLimit(QueryTopics.Query query) {
     return switch (query) {

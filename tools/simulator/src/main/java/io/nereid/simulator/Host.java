@@ -31,6 +31,7 @@ public final class Host {
   private @Nullable SimulatedProcess process;
   private long clockSkewMillis;
   private @Nullable Long nanoTimeOrigin;
+  private boolean isHeapAboveTarget;
   private Duration executorDelay = Duration.ZERO;
 
   Host(
@@ -163,6 +164,15 @@ public final class Host {
    */
   public void injectDiskFault(int operationCount, Consumer<Host> fault) {
     drive.interruptAfter(operationCount, () -> fault.accept(this));
+  }
+
+  /** Makes the host's processes see a collector that lags, or one that keeps up. */
+  public void setHeapAboveTarget(boolean isAbove) {
+    isHeapAboveTarget = isAbove;
+  }
+
+  boolean isHeapAboveTarget() {
+    return isHeapAboveTarget;
   }
 
   /** Suspends the process, if there is one. Its timers and input wait for {@link #resume}. */

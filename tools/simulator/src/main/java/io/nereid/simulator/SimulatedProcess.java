@@ -91,6 +91,11 @@ final class SimulatedProcess implements EventLoop {
   }
 
   @Override
+  public boolean isHeapAboveTarget() {
+    return host.isHeapAboveTarget();
+  }
+
+  @Override
   public int getWorkerCount() {
     return WORKER_COUNT;
   }

@@ -179,6 +179,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public boolean isHeapAboveTarget() {
+    return HeapUsage.isAboveTarget();
+  }
+
+  @Override
   public RandomGenerator getRandom() {
     return random;
   }

@@ -27,6 +27,7 @@ import io.nereid.runtime.ScopedLoop;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -49,6 +50,9 @@ public final class ZoneReads {
    * hundreds of full pages could otherwise arrive at once (journal/client-loop.md).
    */
   private static final int MAX_FETCHED_RECORDS = 4_096;
+
+  /** Between large pages while the collector lags. A full page allocates about 12 MB. */
+  private static final Duration THROTTLED_PAGE_INTERVAL = Duration.ofSeconds(1);
 
   /** A page of at most this many records is always fetched, since payments need such pages. */
   private static final int MAX_SMALL_PAGE_RECORDS = 64;
@@ -75,6 +79,7 @@ public final class ZoneReads {
   private final OpenReplies replies;
   private final OpenReplies lookups = new OpenReplies();
   private int fetchedRecordCount;
+  private long largePageTime;
 
   ZoneReads(
       ZoneContext context,
@@ -88,6 +93,7 @@ public final class ZoneReads {
       OpenReplies replies) {
     this.context = context;
     this.loop = loop;
+    this.largePageTime = loop.nanoTime();
     this.machine = machine;
     this.state = machine.getState();
     this.key = key;
@@ -288,7 +294,7 @@ public final class ZoneReads {
         callback -> context.watchtowers().queryCredits(query, head, callback));
   }
 
-  /** Runs {@code sendQuery}, unless the page exceeds {@link #MAX_FETCHED_RECORDS}. */
+  /** Runs {@code sendQuery}, unless the page is large and must wait. */
   private <T> void fetchPage(
       PageQuery query,
       long headSequence,
@@ -297,7 +303,7 @@ public final class ZoneReads {
     // A wallet needs a lookup before it can pay, and most match few records.
     long maxCount = query.isLookup() ? 0 : Math.min(query.limit(), headSequence - query.from() + 1);
     int recordCount = maxCount > MAX_SMALL_PAGE_RECORDS ? (int) maxCount : 0;
-    if (fetchedRecordCount + recordCount > MAX_FETCHED_RECORDS) {
+    if (recordCount > 0 && !tryAdmitLargePage(recordCount)) {
       reply.fail(TOO_MANY_PAGES);
       return;
     }
@@ -312,6 +318,16 @@ public final class ZoneReads {
                 reply.succeed(page);
               }
             }));
+  }
+
+  private boolean tryAdmitLargePage(int recordCount) {
+    long now = loop.nanoTime();
+    if (fetchedRecordCount + recordCount > MAX_FETCHED_RECORDS
+        || (now - largePageTime < THROTTLED_PAGE_INTERVAL.toNanos() && loop.isHeapAboveTarget())) {
+      return false;
+    }
+    largePageTime = now;
+    return true;
   }
 
   ChannelView createView(Address address) {
