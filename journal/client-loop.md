@@ -95,9 +95,20 @@ A read cost 1 until its page arrived, so nothing bounded the records being fetch
 | Also a stream's credits through the transcoder, on a busy machine | 1,004; 920; 1,168; 905; 1,014; 933; 858; 974 | 1.6 |
 | The same, as the machine's load fell | 1,141; 1,373; 1,330 | 2.2 |
 
-**The limit is still missed.** No run with the bound missed the 3 s for a payment or the status request; the longest wait was 2.5 s.
-The heap's target of 560 MiB and about 270 MiB outside the heap leave 200 MiB. A young collection started only at 500 MiB and took up to 2.2 s, while the heap grew.
-Untried: a lower target, refusing a page before its fetch while unsent responses are at their limit, and avoiding Netty's heap copy of a large response's composite buffer (8 to 10% of the allocation).
+That still missed the limit. The heap's target of 560 MiB and about 250 MiB outside the heap left 200 MiB. The first collection started at 500 MiB, and with the major one after it took 3 to 5 s on the shared CPUs.
+Meanwhile the leader allocated 100 MB a second: 55% for large pages, and in some runs as much again for the signature verifier's warm-up. The bound on open pages limited their memory, but not that rate.
+
+| Further change, on 4 shared CPUs | Load average | Peak of each run, MiB |
+| --- | --- | --- |
+| None | 50 to 70 | 1,272; 1,271 |
+| No heap copy of a large response, and an encoder that keeps its buffer for a full page | 55 to 85 | 1,012; 904; 956 |
+| Also a target of 448 MiB | 60 to 117 | 1,093; 1,521; 1,219; 1,302 |
+| **Also one large page a second while the heap is above its target** | 94 to 135 | 769; 772; 941; 793; 1,024; 768 |
+
+The lower target shows no gain by itself, since the load rose. Refusing a page while unsent responses are at their limit was not built: the profile showed that every rendered page had been sent.
+At load averages over 100, three runs missed the 3 s for a payment, with 4.5, 4.5 and 7.2 s, and one the status request. The last of those had every change.
+
+A lookup is exempt from both bounds, so a channel with a thousand payments of one reference could evade them.
 
 ## What stands in the way
 

@@ -55,3 +55,11 @@ At full size, about 8,000 of a zone server's 11,000 packets a second were on its
 | A busy link's frames are 2 ms apart, in the commit "Space a busy link's frames by 2 ms" | Reverted. Alternating in one run, zone servers had 6,100 to 7,100 packets a second instead of 6,500 to 7,400. The gateways were overloaded then, and batched by themselves, so it deserves another run |
 
 The shares assume that zones have about equally many clients. Otherwise a busy group's gateways fill first, and reset their excess, which goes to any other. Clients of one public name, and the TypeScript SDK, still spread over all gateways.
+
+## Lost calls
+
+The test of a stream over a link that loses 20% of its messages passed or failed by its seed. Over 60 seeds, the last credit came up to 18 s after the last payment, in steps of 4 s.
+A leader gets each call once, so every lost read of a missed page waited for the gateway's timeout, and 36% of the attempts lose a message.
+
+A gateway now repeats its open calls when its session shows a lost message. The same seeds took 4.6 s on average instead of 6.5, and 2 took over 10 s instead of 12; the worst took 15 s.
+The rest is the session's own recovery, which takes 2.5 s for each lost update. TCP loses messages only with their connection, and so all at once.

@@ -89,7 +89,8 @@ public final class JvmOptions {
       // the target with its channels.
       case ZONE ->
           Stream.concat(
-                  listPauselessHeapOptions(344 + 104 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount)
+                  listPauselessHeapOptions(
+                      344 + 104 * zoneCount, 512 + MAX_MIB_PER_ZONE * zoneCount)
                       .stream(),
                   zoneCount > 1 ? MEDIUM_INLINING.stream() : Stream.empty())
               .toList();

@@ -286,7 +286,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** Runs {@code task} after the input and the tasks of the current iteration, unless the loop is closed. */
+  /**
+   * Runs {@code task} after the input and the tasks of the current iteration, unless the loop is
+   * closed.
+   */
   void executeAfterIteration(Runnable task) {
     if (!executor.isShutdown()) {
       executor.executeAfterEventLoopIteration(() -> runGuarded(task));
