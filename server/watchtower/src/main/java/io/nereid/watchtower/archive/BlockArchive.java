@@ -9,9 +9,10 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.runtime.disk.CorruptDataException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +61,7 @@ public final class BlockArchive {
    * @throws ArchiveUnavailableException if that is unknown
    */
   public @Nullable ProvenBlock findBlock(int zone, long height) {
-    List<ProvenBlock> blocks = findBlocks(zone, height, 1, true);
-    return blocks.isEmpty() ? null : blocks.getFirst();
+    return searchPacks(zone, height, (pack, keys) -> readBlock(pack, zone, height, keys));
   }
 
   /** Returns the block if its chunk is decoded in memory. It never reads the store. */
@@ -98,10 +98,11 @@ public final class BlockArchive {
     int writtenCount = 0;
     for (int index = 0; index < blocks.size(); ) {
       List<EncodedBlock> remaining = blocks.subList(index, blocks.size());
-      BlockHeader first = remaining.getFirst().block().header();
-      int equalCount =
-          countEqual(findBlocks(first.zone(), first.height(), remaining.size(), false), remaining);
-      if (equalCount > 0) {
+      BlockHeader first = remaining.getFirst().header();
+      Integer equalCount =
+          searchPacks(
+              first.zone(), first.height(), (pack, keys) -> countEqual(pack, remaining, keys));
+      if (equalCount != null) {
         index += equalCount;
       } else if (index < writtenCount) {
         throw new CorruptDataException(
@@ -117,15 +118,31 @@ public final class BlockArchive {
     }
   }
 
-  private static int countEqual(List<ProvenBlock> stored, List<EncodedBlock> expected) {
+  /** Returns how many of the first of {@code expected} the pack holds, or null for none. */
+  private @Nullable Integer countEqual(Pack pack, List<EncodedBlock> expected, KeyRegistry keys) {
+    BlockHeader first = expected.getFirst().header();
+    Iterator<List<ProvenBlock>> storedChunks =
+        pack.readChunks(store, first.height(), first.height() + countPackable(expected) - 1);
     int count = 0;
-    while (count < Math.min(stored.size(), expected.size())
-        && EncodedBlock.encode(stored.get(count).getBlock())
-            .payload()
-            .equals(expected.get(count).payload())) {
-      count++;
+    try {
+      while (storedChunks.hasNext()) {
+        for (ProvenBlock block :
+            selectValid(
+                verifyChain(storedChunks.next(), keys),
+                first.zone(),
+                first.height() + count,
+                expected.size() - count,
+                keys)) {
+          if (!EncodedBlock.encode(block.getBlock()).equals(expected.get(count))) {
+            return count == 0 ? null : count;
+          }
+          count++;
+        }
+      }
+    } catch (CorruptDataException | MalformedException | VerificationException e) {
+      // The caller finds the remaining blocks in another pack, or writes them.
     }
-    return count;
+    return count == 0 ? null : count;
   }
 
   private static int countPackable(List<EncodedBlock> blocks) {
@@ -138,15 +155,16 @@ public final class BlockArchive {
     return blocks.size();
   }
 
-  /** Returns up to {@code limit} valid blocks from {@code height} on, or none if no copy exists. */
-  private List<ProvenBlock> findBlocks(int zone, long height, int limit, boolean usesCache) {
+  /** Returns the first result of {@code reader} for a pack whose name covers the block. */
+  private <T> @Nullable T searchPacks(
+      int zone, long height, BiFunction<Pack, KeyRegistry, @Nullable T> reader) {
     String directory = formatDirectory(zone, height);
-    List<ProvenBlock> blocks = readFirstValid(loadPacks(directory), zone, height, limit, usesCache);
-    if (!blocks.isEmpty()) {
-      return blocks;
+    T result = readFirstValid(loadPacks(directory), height, reader);
+    if (result != null) {
+      return result;
     }
     listings.removeValue(directory);
-    return readFirstValid(loadPacks(directory), zone, height, limit, usesCache);
+    return readFirstValid(loadPacks(directory), height, reader);
   }
 
   private List<Pack> loadPacks(String directory) {
@@ -159,8 +177,8 @@ public final class BlockArchive {
         .toList();
   }
 
-  private List<ProvenBlock> readFirstValid(
-      List<Pack> packs, int zone, long height, int limit, boolean usesCache) {
+  private <T> @Nullable T readFirstValid(
+      List<Pack> packs, long height, BiFunction<Pack, KeyRegistry, @Nullable T> reader) {
     KeyRegistry keys = registry;
     if (keys == null) {
       throw new ArchiveUnavailableException(
@@ -168,33 +186,29 @@ public final class BlockArchive {
     }
     for (Pack pack : packs) {
       try {
-        List<ProvenBlock> valid =
-            pack.containsHeight(height)
-                ? selectValid(readChunk(pack, height, keys, usesCache), zone, height, limit, keys)
-                : List.of();
-        if (!valid.isEmpty()) {
-          return valid;
+        T result = pack.containsHeight(height) ? reader.apply(pack, keys) : null;
+        if (result != null) {
+          return result;
         }
       } catch (CorruptDataException | MalformedException | VerificationException e) {
         // Another pack may hold the block, and otherwise the caller reports the damage.
       }
     }
-    return List.of();
+    return null;
   }
 
-  private List<ProvenBlock> readChunk(Pack pack, long height, KeyRegistry keys, boolean usesCache) {
-    Pack.Table table =
-        usesCache
-            ? tables.loadValue(pack, () -> pack.readTable(store), _ -> 1)
-            : pack.readTable(store);
-    Pack.Chunk chunk = table.findChunk(height);
+  private @Nullable ProvenBlock readBlock(Pack pack, int zone, long height, KeyRegistry keys) {
+    Pack.Chunk chunk =
+        tables.loadValue(pack, () -> pack.readTable(store), _ -> 1).findChunk(height);
     if (chunk == null) {
-      return List.of();
+      return null;
     }
-    Supplier<List<ProvenBlock>> loader = () -> verifyChain(pack.readChunk(store, chunk), keys);
-    return usesCache
-        ? chunks.loadValue(new ChunkKey(pack, chunk), loader, BlockArchive::estimateHeapBytes)
-        : loader.get();
+    List<ProvenBlock> blocks =
+        chunks.loadValue(
+            new ChunkKey(pack, chunk),
+            () -> verifyChain(pack.readChunk(store, chunk), keys),
+            BlockArchive::estimateHeapBytes);
+    return selectValid(blocks, zone, height, 1, keys).stream().findFirst().orElse(null);
   }
 
   /** A cut may have voided the end of {@code chunk} since it was written or cached. */

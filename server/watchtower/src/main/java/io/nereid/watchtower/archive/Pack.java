@@ -1,6 +1,5 @@
 package io.nereid.watchtower.archive;
 
-import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.codec.Encoder;
 import io.nereid.protocol.core.Domain;
@@ -10,7 +9,10 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.net.Network;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -33,6 +35,8 @@ record Pack(String directory, long firstHeight, long lastHeight, int tableBytes,
 
   /** Before encoding. A larger chunk repeats fewer keys and hashes, and takes longer to read. */
   private static final int CHUNK_BYTES = 256 << 10;
+
+  private static final int MAX_READ_BYTES = 16 << 20;
 
   /** The chunks in the order of their heights. */
   record Table(List<Chunk> chunks) {
@@ -65,8 +69,8 @@ record Pack(String directory, long firstHeight, long lastHeight, int tableBytes,
   static int writePack(ObjectStore store, String directory, List<EncodedBlock> blocks) {
     List<Chunk> chunks = new ArrayList<>();
     Encoder content = new Encoder();
-    for (List<SignedBlock> part : splitBlocks(blocks)) {
-      byte[] encoded = ChunkWriter.encodeChunk(part);
+    for (List<EncodedBlock> part : splitBlocks(blocks)) {
+      byte[] encoded = ChunkWriter.encodeChunk(part.stream().map(EncodedBlock::decode).toList());
       chunks.add(
           new Chunk(
               part.getLast().header().height(),
@@ -92,15 +96,15 @@ record Pack(String directory, long firstHeight, long lastHeight, int tableBytes,
     return table.length + content.size();
   }
 
-  private static List<List<SignedBlock>> splitBlocks(List<EncodedBlock> blocks) {
-    List<List<SignedBlock>> parts = new ArrayList<>();
+  private static List<List<EncodedBlock>> splitBlocks(List<EncodedBlock> blocks) {
+    List<List<EncodedBlock>> parts = new ArrayList<>();
     int byteCount = CHUNK_BYTES;
     for (EncodedBlock block : blocks) {
       if (byteCount >= CHUNK_BYTES) {
         parts.add(new ArrayList<>());
         byteCount = 0;
       }
-      parts.getLast().add(block.block());
+      parts.getLast().add(block);
       byteCount += block.payload().size();
     }
     return parts;
@@ -119,9 +123,46 @@ record Pack(String directory, long firstHeight, long lastHeight, int tableBytes,
 
   /** Throws {@link CorruptDataException} or {@link MalformedException} for a damaged chunk. */
   List<ProvenBlock> readChunk(ObjectStore store, Chunk chunk) {
-    long offset = (long) tableBytes + chunk.offset;
-    byte[] encoded = store.readRange(formatKey(), offset, chunk.byteCount);
-    requireIntact(Domain.hashEncoded(encoded).equals(chunk.digest), offset);
+    return decodeChunk(
+        chunk, store.readRange(formatKey(), (long) tableBytes + chunk.offset, chunk.byteCount));
+  }
+
+  /**
+   * Reads the first chunks of the inclusive range of heights in one request. Each is decoded when
+   * the iterator reaches it, and throws like {@link #readChunk}.
+   */
+  Iterator<List<ProvenBlock>> readChunks(ObjectStore store, long fromHeight, long toHeight) {
+    List<Chunk> selected = new ArrayList<>();
+    int byteCount = 0;
+    for (Chunk chunk : readTable(store).chunks) {
+      if (!selected.isEmpty()
+          && (selected.getLast().lastHeight >= toHeight
+              || byteCount >= MAX_READ_BYTES
+              || chunk.offset != selected.getFirst().offset + byteCount)) {
+        break;
+      } else if (!selected.isEmpty() || chunk.lastHeight >= fromHeight) {
+        selected.add(chunk);
+        byteCount += chunk.byteCount;
+      }
+    }
+    if (selected.isEmpty()) {
+      return Collections.emptyIterator();
+    }
+    Chunk first = selected.getFirst();
+    byte[] content = store.readRange(formatKey(), (long) tableBytes + first.offset, byteCount);
+    return selected.stream()
+        .map(
+            chunk -> {
+              int start = chunk.offset - first.offset;
+              return decodeChunk(
+                  chunk, Arrays.copyOfRange(content, start, start + chunk.byteCount));
+            })
+        .iterator();
+  }
+
+  private List<ProvenBlock> decodeChunk(Chunk chunk, byte[] encoded) {
+    requireIntact(
+        Domain.hashEncoded(encoded).equals(chunk.digest), (long) tableBytes + chunk.offset);
     return ChunkReader.decodeChunk(encoded);
   }
 

@@ -12,6 +12,7 @@ final class MemoryTable implements EntrySource {
   static final int MAX_RECORDS = 1 << 24;
 
   private static final int INITIAL_CAPACITY = 256;
+  private static final int SORTED_BATCH_RECORDS = 256;
   private static final int NONE = -1;
   private static final int PREVIOUS = 0;
   private static final int NEXT = 1;
@@ -141,8 +142,16 @@ final class MemoryTable implements EntrySource {
         order[j - 1] = moved;
       }
     }
-    for (long element : order) {
-      writer.addRecord(records, toIndex(element));
+    // The loads of a batch overlap their cache misses, which the writer would take one by one.
+    RecordArray batch = new RecordArray(SORTED_BATCH_RECORDS);
+    for (int start = 0; start < order.length; start += SORTED_BATCH_RECORDS) {
+      batch.clear();
+      for (int i = start; i < Math.min(order.length, start + SORTED_BATCH_RECORDS); i++) {
+        batch.addFrom(records, toIndex(order[i]));
+      }
+      for (int i = 0; i < batch.size(); i++) {
+        writer.addRecord(batch, i);
+      }
     }
   }
 

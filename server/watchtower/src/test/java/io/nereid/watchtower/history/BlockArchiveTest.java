@@ -21,12 +21,16 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.KeyRegistry;
 import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.protocol.merkle.Multiproof;
+import io.nereid.simulator.Host;
+import io.nereid.simulator.SimulatedDrive;
 import io.nereid.watchtower.archive.BlockArchive;
 import io.nereid.watchtower.archive.DirectoryObjectStore;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.archive.ObjectStore;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -38,8 +42,8 @@ class BlockArchiveTest {
   private final RandomGenerator random = fixture.simulation.getRandom();
   private final ScriptedZone zone = fixture.zones.getFirst();
   private final ScriptedZone peer = fixture.zones.getLast();
-  private final ObjectStore objects =
-      new DirectoryObjectStore(fixture.simulation.addClient("bucket", _ -> {}).getDisk());
+  private final Host bucket = fixture.simulation.addClient("bucket", _ -> {});
+  private final ObjectStore objects = new DirectoryObjectStore(bucket.getDisk());
   private final KeyRegistry registry = KeyRegistry.fromGenesis(fixture.genesis);
 
   @Test
@@ -162,6 +166,39 @@ class BlockArchiveTest {
     zone.signPayments(2);
     archive.storeBlocks(encodeBlocks(zone));
     assertThat(readBlocks(archive, 1)).isEqualTo(encodeBlocks(zone));
+  }
+
+  @Test
+  void packIsVerifiedInTwoReadsAndWrittenAgainFromADamagedChunk() {
+    for (int round = 0; round < 40; round++) {
+      zone.signPayments(100);
+    }
+    openArchive(registry).storeBlocks(encodeBlocks(zone));
+    AtomicInteger readCount = new AtomicInteger();
+    BlockArchive second = new BlockArchive(countReads(readCount), 0);
+    second.setRegistry(registry);
+
+    second.storeBlocks(encodeBlocks(zone));
+    assertThat(readCount).hasValue(2);
+    assertThat(second.getWrittenBytes()).isZero();
+
+    SimulatedDrive drive = bucket.getDrive();
+    int packBytes = (int) drive.getUsedBytes();
+    drive.corruptByte(drive.listPaths().getFirst(), packBytes * 3 / 4);
+    second.storeBlocks(encodeBlocks(zone));
+    assertThat(second.getWrittenBytes()).isBetween(packBytes / 8L, packBytes / 2L);
+    assertThat(readBlocks(openArchive(registry), zone.getHeight())).isEqualTo(encodeBlocks(zone));
+  }
+
+  private ObjectStore countReads(AtomicInteger readCount) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              readCount.addAndGet(method.getName().equals("readRange") ? 1 : 0);
+              return method.invoke(objects, arguments);
+            });
   }
 
   private KeyRegistry rotateKey(SigningKey key, long cutHeight) {

@@ -40,7 +40,11 @@ import org.slf4j.LoggerFactory;
 public final class LogTrimmer {
   private static final Logger LOG = LoggerFactory.getLogger(LogTrimmer.class);
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
-  private static final int THREAD_COUNT = 2;
+
+  /** Each segment by which the archiving is behind adds a thread to the minimum. */
+  private static final int MIN_THREAD_COUNT = 2;
+
+  private static final int MAX_THREAD_COUNT = 4;
 
   /** Notes share their syncs with new blocks, whose acknowledgements must not wait for much. */
   private static final int MAX_BYTES_PER_SYNC = 256 << 10;
@@ -139,7 +143,9 @@ public final class LogTrimmer {
       long endPosition = laterSegments.getFirst();
       if (endPosition
           <= IndexBoundary.decode(store.getIndex().getDurableBoundary()).unindexedPosition()) {
-        new Trim(endPosition, heights).startTasks();
+        int threadCount =
+            Math.min(MAX_THREAD_COUNT, MIN_THREAD_COUNT + laterSegments.size() - localSegments);
+        new Trim(endPosition, heights, threadCount).startTasks();
         return;
       }
       store.getAcceptor().moveUnreleasedBlocks(endPosition);
@@ -154,11 +160,13 @@ public final class LogTrimmer {
     private final List<ZoneTrimTask> zoneTasks;
     private final NoteTrimTask noteTask;
     private final Deque<TrimTask> queue;
+    private final int threadCount;
     private int runningCount;
     private long retainedBytes;
 
-    Trim(long endPosition, Map<Integer, Long> firstRetainedHeights) {
+    Trim(long endPosition, Map<Integer, Long> firstRetainedHeights, int threadCount) {
       this.endPosition = endPosition;
+      this.threadCount = threadCount;
       this.firstRetainedHeights = firstRetainedHeights;
 
       this.zoneTasks =
@@ -175,7 +183,7 @@ public final class LogTrimmer {
     }
 
     void startTasks() {
-      for (; runningCount < THREAD_COUNT && !queue.isEmpty(); runningCount++) {
+      for (; runningCount < threadCount && !queue.isEmpty(); runningCount++) {
         startStep(queue.removeFirst());
       }
       if (runningCount == 0) {

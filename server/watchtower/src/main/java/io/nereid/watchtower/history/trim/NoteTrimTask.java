@@ -56,9 +56,9 @@ final class NoteTrimTask implements TrimTask {
       LogNote note = record != null && LogNote.isNote(record) ? LogNote.decode(record) : null;
       if (note instanceof LogNote.Replacement(int zone, long height, Bytes payload)
           && height <= start.getHeight(zone)) {
-        EncodedBlock copy = EncodedBlock.decode(payload);
+        EncodedBlock copy = EncodedBlock.wrap(payload);
         copiesByZone.computeIfAbsent(zone, _ -> new TreeMap<>()).put(height, copy);
-        notes.addAll(policies.apply(zone).listRetainedNotes(copy.block(), payload));
+        notes.addAll(policies.apply(zone).listRetainedNotes(copy.decode(), payload));
       } else if (note instanceof LogNote.Evidence evidence
           && policies.apply(evidence.getInclusion().header().zone()).isLatest(evidence)) {
         notes.add(note);

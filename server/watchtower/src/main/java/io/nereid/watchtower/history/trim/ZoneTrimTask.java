@@ -94,12 +94,13 @@ final class ZoneTrimTask implements TrimTask {
     RetentionPolicy policy = policies.apply(zone);
     List<LogNote> notes = new ArrayList<>();
     ZoneHead newHead = head;
-    List<EncodedBlock> blocks = payloads.stream().map(EncodedBlock::decode).toList();
+    List<EncodedBlock> blocks = payloads.stream().map(EncodedBlock::wrap).toList();
     // First, so that an outage repeats little work.
     archive.storeBlocks(blocks);
-    for (EncodedBlock block : blocks) {
-      newHead = verifyBlock(newHead, block.block());
-      notes.addAll(policy.listRetainedNotes(block.block(), block.payload()));
+    for (EncodedBlock encoded : blocks) {
+      SignedBlock block = encoded.decode();
+      newHead = verifyBlock(newHead, block);
+      notes.addAll(policy.listRetainedNotes(block, encoded.payload()));
     }
     head = newHead;
     isComplete = firstHeight + payloads.size() >= endHeight;
