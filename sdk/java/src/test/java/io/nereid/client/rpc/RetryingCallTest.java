@@ -84,9 +84,15 @@ class RetryingCallTest {
   void treatsAResetHandshakeAsAnOverload() {
     IOException reset = new HandshakeException(new IOException("reset"), true);
 
-    assertThat(measureWaitMillis(listener -> listener.onFailure(reset)))
-        .hasSizeBetween(4, 8)
-        .allMatch(wait -> wait >= 500 && wait <= 8_000);
+    List<Long> waits = measureWaitMillis(listener -> listener.onFailure(reset));
+
+    assertThat(waits).hasSizeBetween(4, 8);
+    assertThat(waits.get(0)).isBetween(500L, 1_000L);
+    assertThat(waits.get(1)).isBetween(2_000L, 4_000L);
+    assertThat(waits.subList(2, waits.size()))
+        .allMatch(wait -> wait >= 4_000 && wait <= 8_000)
+        .doesNotHaveDuplicates();
+    assertThat(waits.stream().mapToLong(Long::longValue).sum()).isGreaterThanOrEqualTo(22_000);
   }
 
   private List<Long> measureWaitMillis(int status, String retryAfter, byte[] body) {

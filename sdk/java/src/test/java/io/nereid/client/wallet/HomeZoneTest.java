@@ -10,6 +10,9 @@ import io.nereid.harness.SimulatedCluster;
 import io.nereid.protocol.api.ExitView;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
+import io.nereid.watchtower.history.log.StoreOptions;
+import io.nereid.zone.leader.ZoneOptions;
+import io.nereid.zone.state.ExecutionRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +27,31 @@ class HomeZoneTest {
           SimulatedCluster.Options.ofZones(3).withWatchtowers(9).withChallengeWindow(400));
   private final TestWallet alice = TestWallet.withHomeKey(cluster, 0);
   private final TestWallet shop = TestWallet.withHomeKey(cluster, 2).fund(1_000);
+
+  /** The first rules log no revocation, and so no {@link FirstPaymentFlag}. */
+  @Test
+  void onlyAKeyWithoutAHomeZoneWaitsForTheUpgradeOfTheFirstReleasesRules() {
+    SimulatedCluster old =
+        new SimulatedCluster(
+            new Simulation(2),
+            SimulatedCluster.Options.ofZones(1),
+            ZoneOptions.DEFAULT.withMaxRules(ExecutionRules.V1),
+            StoreOptions.DEFAULT);
+    TestWallet newKey = TestWallet.withHomeKey(old, 0).fund(100);
+    TestWallet oldKey = new TestWallet(old, 0).fund(100);
+
+    assertThat(newKey.pay(oldKey, 5, "tea").status()).isEqualTo(Status.FINAL);
+    PaymentResult blocked = oldKey.pay(newKey, 5, "cake");
+    assertThat(blocked.status()).isEqualTo(Status.NOT_SENT);
+    assertThat(blocked.toString()).contains("rules_version is 1");
+
+    for (Host replica : old.listReplicas(0)) {
+      old.upgradeNode(replica.getNodeId());
+      replica.restart();
+      old.getSimulation().runFor(Duration.ofSeconds(5));
+    }
+    assertThat(oldKey.pay(newKey, 5, "cake").status()).isEqualTo(Status.FINAL);
+  }
 
   @Test
   void depositsPaysAndRestoresWhileAnotherZoneAndItsWatchtowersAreDown() {
