@@ -25,6 +25,11 @@ record WalletClients(
   /** Enough loops for a slow machine, on which a visit takes 4 ms. */
   private static final int VISITS_PER_SECOND_PER_LOOP = 230;
 
+  /**
+   * Each collection copies the open visits, so collections must be rare (journal/one-machine.md).
+   */
+  private static final long HEAP_BYTES_PER_VISIT_PER_SECOND = 400_000;
+
   /** Returns once every merchant of the shard listens. {@code engine} has funded the accounts. */
   static WalletClients start(
       BenchTarget target,
@@ -50,6 +55,9 @@ record WalletClients(
         benchRecorder.recordWallets(
             account -> account >= firstMerchant && account < merchantsEnd, hasVisits);
     double rate = options.workload().computeMeanRate() / options.shard().count();
+    if (hasVisits) {
+      LoadRuntime.raiseSoftHeapLimit((long) (rate * HEAP_BYTES_PER_VISIT_PER_SECOND));
+    }
     Merchants merchants = new Merchants(clock, recorder);
     try {
       merchants.start(target.config(), engine, accounts, rate);

@@ -47,10 +47,12 @@ public final class LoadRuntime implements AutoCloseable {
    * launcher's limit covers only garbage; live data above it would keep the collector running.
    */
   public static void reserveHeap(int accountCount) {
+    raiseSoftHeapLimit(accountCount * HEAP_BYTES_PER_ACCOUNT);
+  }
+
+  public static void raiseSoftHeapLimit(long byteCount) {
     var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    long limit =
-        Long.parseLong(diagnostics.getVMOption(SOFT_HEAP_LIMIT).getValue())
-            + accountCount * HEAP_BYTES_PER_ACCOUNT;
+    long limit = Long.parseLong(diagnostics.getVMOption(SOFT_HEAP_LIMIT).getValue()) + byteCount;
     diagnostics.setVMOption(
         SOFT_HEAP_LIMIT, String.valueOf(Math.min(limit, Runtime.getRuntime().maxMemory())));
   }
