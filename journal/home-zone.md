@@ -69,3 +69,11 @@ No run at that rate without the launch was made, and none at full size. A new wa
 faults: 100 seeds pass. Its first version also passed without rule 2, since the home channel nearly always paid first; the other copies now start earlier, and 1 of its 8 default seeds fails without that rule. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
 
 **Cost.** A key cannot start in another zone without an exit, so an unfunded one is replaced rather than moved. A restore cannot tell a phrase of another network from that of an unused wallet.
+
+## A model-run review of paying without a read
+
+It found no double payment and no wrong answer. `ReturningWalletTest` now also returns two copies and a device to old stores at random, and lets another copy spend the rest, exit, or move and pay. The TypeScript SDK was only read.
+
+**A browser** can skip the read if its page has a second clock: the time at which its server sent the page, plus `performance.now()`. The wall clock alone stays unsafe for the reason above.
+
+**Under the first release's rules,** a key without a home zone cannot make its first payment, because its flag is a revocation and those rules log none. The call is `not_sent` and names the rules' version, and it succeeds once the zone's replicas are upgraded (`HomeZoneTest`).

@@ -20,7 +20,7 @@ A connected gateway that stopped cost a call 5 s, and the submitter 8 s, which w
 
 | Option | Result |
 | --- | --- |
-| The gateway sends `102 Processing` while it waits | Not built. `fetch` does not show it, and proxies differ |
+| The gateway sends `102 Processing` while it waits | At first not built, since `fetch` does not show it and proxies differ. It is now [sent on request](#hedging-only-without-a-sign-of-life) |
 | The submitter moves after 400 ms of silence | Rejected by reasoning. An election silences a live gateway for longer, and the next one may be in the lost site |
 | **The submitter asks the same gateway for its time, and moves if that is unanswered too** | Every zone paid again after 208, 530 and 790 ms, in one run of `lost-site` on 4 shared cores |
 | A probe for each wallet after 150 ms | Rejected. It needs a second handshake exactly when latency is high, so a single request waits 1 s first |
@@ -34,10 +34,21 @@ A stream's lag is its credits' arrival less their block's time, compared with th
 
 | Source | Bound |
 | --- | --- |
-| A handshake that is held | Three connections in the first second, and then one in 5 s. The gateway [admits the newest first](gateway-overload.md), so those that wait cost it no handshake |
-| A slow answer | One hedge a call. A lost hedge doubles the delay, so a client whose answers all take 4.5 s hedges twice in all (`HedgingTest`) |
+| A handshake that is held | Two connections in the first second, and then one in 5 s. The gateway [admits the newest first](gateway-overload.md), so those that wait cost it no handshake |
+| A slow answer | None while the gateway reports progress. Otherwise one hedge a call. A lost hedge doubles the delay, so a client whose answers all take 4.5 s hedges twice in all (`HedgingTest`) |
 | `overloaded` | No hedge, and at most one request in 2 s after the first few |
 | A shed page | Was 14 requests in 30 s, or 2.8 for each visit while all pages are shed. Now about 7 |
+
+## Hedging only without a sign of life
+
+On a saturated 32-core machine, about 100,000 of 600,000 visits tried a second gateway. A client cannot know whether the others are faster, and a gateway can, so the gateway now [decides who leaves](gateway-overload.md). The client only detects silence.
+
+| Change | Its own effect |
+| --- | --- |
+| The hedge at 200 ms needs an unanswered SYN. An accepted connection waits 1 s | 19,552 of 150,000 visits hedged with nine zone servers, and 453 with three. There was no run without it on that machine |
+| `102 Processing` every 700 ms, for a Java client that asks | A slow answer from a live gateway causes no hedge and no probe (`HedgingTest`). A gateway that is cut off from the zones but not from the client now costs 4 s instead of 1.4 |
+| A stream's frame says when the next is due: after four of its recent gaps | A busy merchant continues elsewhere within 4 s instead of 44 (`SilentGatewayTest`). With Poisson arrivals, under 2% of its credits should cause a keep-alive. An idle one still takes 42 s |
+| A keep-alive every few seconds for all | Rejected: 400,000 streams would need 160,000 packets a second at 5 s |
 
 ## Backing off
 
