@@ -174,7 +174,7 @@ export class Network {
         () =>
           topology.gateways.length > 0
             ? topology.gateways.map((gateway) => gateway[field])
-            : topology.listNodeUrls(`zone-${zone}-`),
+            : topology.listReplicaUrls(zone),
         zone,
         // All of a lost gateway's streams come back at once, and hedges would double their handshakes.
         { onOutage: (signal) => this.#checkSeal(zone, signal), ...(field === 'url' && this.#hedging) },

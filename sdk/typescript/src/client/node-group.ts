@@ -73,6 +73,8 @@ export interface UrlSource {
   discover?(signal: AbortSignal | undefined): Promise<void>;
   /** Looks in the background for nodes that have moved. */
   refresh?(signal?: AbortSignal): void;
+  /** A node has named a leader outside the list, so its zone may have moved. */
+  reportMoved?(): void;
 }
 
 export interface GroupOptions {
@@ -238,7 +240,9 @@ export class NodeGroup {
     if (failedIndex !== this.#index || hasErrorCode(error, 'overloaded')) return;
     // Read tokens go only to configured nodes, whatever URL a node names.
     const urls = this.source.listUrls();
-    const leaderIndex = error instanceof ApiError ? urls.indexOf(error.body.leaderUrl ?? '') : -1;
+    const leaderUrl = error instanceof ApiError ? error.body.leaderUrl : undefined;
+    const leaderIndex = urls.indexOf(leaderUrl ?? '');
+    if (leaderUrl !== undefined && leaderIndex < 0) this.source.reportMoved?.();
     this.#index = leaderIndex >= 0 ? leaderIndex : (failedIndex + 1) % Math.max(urls.length, 1);
   }
 

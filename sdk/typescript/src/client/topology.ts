@@ -1,5 +1,5 @@
 import { list, optional, parseJson, struct, type ValueOf } from '../encoding/codec.js';
-import { hash, signature, text, u64 } from '../encoding/primitives.js';
+import { hash, signature, text, u32, u64 } from '../encoding/primitives.js';
 import { InputError, requireEvidence } from '../errors.js';
 import { verifySignature } from '../protocol/ed25519.js';
 import { computeNetworkId } from '../protocol/hashes.js';
@@ -16,6 +16,7 @@ const Topology = struct({
   ledgerCopies: optional(list(Node)),
   zoneWatchtowers: list(list(text)),
   gateways: optional(list(struct({ url: text, streamUrl: text }))),
+  move: optional(struct({ zone: u32, sourceGroup: u32 })),
 });
 type Topology = ValueOf<typeof Topology>;
 
@@ -42,6 +43,8 @@ export const MAX_ZONE_COUNT = 256;
 const REFRESH_TIMEOUT_MILLIS = 10_000;
 /** Bounds the requests that an outage, or a list of wrong addresses, can cause. */
 const MIN_REFRESH_INTERVAL_MILLIS = 5000;
+/** Until the refresh, a zone that has moved answers nothing. */
+const MIN_MOVE_REFRESH_INTERVAL_MILLIS = 200;
 
 /** The newest topology that the operator has signed, or else the configured one. */
 export class TopologyFollower {
@@ -92,6 +95,13 @@ export class TopologyFollower {
       .map(({ url }) => url);
   }
 
+  /** While `zone` moves, the group that it leaves may still serve it. */
+  listReplicaUrls(zone: number): string[] {
+    const { move } = this.#config.topology;
+    const sourceUrls = move?.zone === zone ? this.listNodeUrls(`zone-${move.sourceGroup}-`) : [];
+    return [...sourceUrls.map((url) => `${url}/zones/${zone}`), ...this.listNodeUrls(`zone-${zone}-`)];
+  }
+
   listWatchtowerUrls(zone: number): string[] {
     const { nodes, zoneWatchtowers } = this.#config.topology;
     return nodes.filter(({ name }) => zoneWatchtowers[zone]?.includes(name)).map(({ url }) => url);
@@ -109,6 +119,10 @@ export class TopologyFollower {
       discover: (signal) => this.requireZone(zone, 'zone', signal),
       refresh: (signal) => {
         if (this.#isRefreshDue()) this.#refresh(signal).catch(() => undefined);
+      },
+      reportMoved: () => {
+        if (this.#isRefreshDue(MIN_MOVE_REFRESH_INTERVAL_MILLIS))
+          this.#refresh(undefined).catch(() => undefined);
       },
     };
   }
@@ -137,8 +151,8 @@ export class TopologyFollower {
     return [...Array(this.zoneCount).keys()];
   }
 
-  #isRefreshDue(): boolean {
-    return performance.now() - this.#refreshedAt >= MIN_REFRESH_INTERVAL_MILLIS;
+  #isRefreshDue(intervalMillis = MIN_REFRESH_INTERVAL_MILLIS): boolean {
+    return performance.now() - this.#refreshedAt >= intervalMillis;
   }
 
   #getRevision(): bigint {

@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "operator",
     description =
-        "Funds channels, tops up bonds, adds or rebuilds zones, rotates keys and adds, moves, restarts, upgrades or replaces nodes.",
+        "Funds channels, tops up bonds, adds, moves or rebuilds zones, rotates keys and adds, moves, restarts, upgrades or replaces nodes.",
     subcommands = {
       TopUpBondCommand.class,
       FundCommand.class,
@@ -22,6 +22,8 @@ import picocli.CommandLine.Command;
       AddGatewayCommand.class,
       RemoveNodeCommand.Gateway.class,
       MoveReplicaCommand.class,
+      MoveZoneCommand.class,
+      RebalanceCommand.class,
       ReplaceNodeCommand.class,
       SetSitesCommand.class,
       RestartCommand.class,

@@ -52,6 +52,7 @@ class DryRunIT {
     argumentsByCommand.put("add-gateway", List.of(host, "--http-port=9"));
     argumentsByCommand.put("remove-gateway", List.of("gateway-1"));
     argumentsByCommand.put("move-replica", List.of("zone-0-0", "--to=server-3", "--host", host));
+    argumentsByCommand.put("rebalance", List.of("--apply", "--measure=200ms"));
     argumentsByCommand.put("replace", List.of("server-1"));
     argumentsByCommand.put("restart", List.of("--command", "touch " + rows + ".restarted"));
     argumentsByCommand.put("upgrade", List.of("--command", "touch " + rows + ".upgraded"));
@@ -72,7 +73,8 @@ class DryRunIT {
     runOperator(0, "issue-key", List.of("push", "--role=feed", "--key=" + rows + ".push"));
     runOperator(0, "grant-support", List.of("first", "--output=" + rows + ".first"));
     // AddZoneIT has the dry run of register-zone, which needs a running added zone.
-    Stream<String> otherCommands = Stream.of("register-zone", "set-sites");
+    // MoveZoneIT has that of move-zone, which needs a group of two zones.
+    Stream<String> otherCommands = Stream.of("register-zone", "move-zone", "set-sites");
     assertThat(Stream.concat(argumentsByCommand.keySet().stream(), otherCommands))
         .containsExactlyInAnyOrderElementsOf(
             new CommandLine(new OperatorCommand()).getSubcommands().keySet());

@@ -9,11 +9,15 @@ import io.nereid.runtime.health.NetworkHealth;
 import io.nereid.runtime.health.NodeStatus;
 import io.nereid.runtime.health.Problem;
 import io.nereid.runtime.http.HttpClient;
+import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.http.HttpResponse;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.runtime.netty.NettyHttpClient;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,7 @@ public final class StatusClient implements AutoCloseable {
   private final NettyEventLoop loop;
   private final HealthProbe probe;
   private final HttpClient http;
+  private final Duration timeout;
 
   public StatusClient(ClientConfig network, Duration timeout) {
     this.loop =
@@ -32,6 +37,7 @@ public final class StatusClient implements AutoCloseable {
             failure ->
                 LoggerFactory.getLogger(StatusClient.class)
                     .error("A status request failed", failure));
+    this.timeout = timeout;
     this.http = new NettyHttpClient(loop, network.caCertificate());
     this.probe = new HealthProbe(loop, http, network.genesis(), network.topology(), timeout);
   }
@@ -43,6 +49,26 @@ public final class StatusClient implements AutoCloseable {
   /** See {@link TopologyPublisher#publishTopology}. */
   public TopologyPublisher.Result publishTopology(Topology previous, ClientConfig next) {
     return loop.call(() -> new TopologyPublisher(http).publishTopology(previous, next)).join();
+  }
+
+  /** Sends {@code request} to the base URL of each of {@code nodes}, and omits those that fail. */
+  public Map<NodeId, HttpResponse> fetchAll(List<Topology.Node> nodes, HttpRequest request) {
+    Map<NodeId, CompletableFuture<Optional<HttpResponse>>> pending = new LinkedHashMap<>();
+    for (Topology.Node node : nodes) {
+      CompletableFuture<Optional<HttpResponse>> answer = new CompletableFuture<>();
+      pending.put(node.name(), answer);
+      loop.execute(
+          () ->
+              http.fetch(
+                  node.url(),
+                  request,
+                  timeout,
+                  response -> answer.complete(Optional.of(response)),
+                  _ -> answer.complete(Optional.empty())));
+    }
+    Map<NodeId, HttpResponse> responses = new LinkedHashMap<>();
+    pending.forEach((node, answer) -> answer.join().ifPresent(it -> responses.put(node, it)));
+    return responses;
   }
 
   public List<NodeStatus> fetchStatuses(List<NodeId> nodes) {

@@ -12,6 +12,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.disk.LocalDisk;
+import io.nereid.runtime.health.HeapCapacity;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
 import io.nereid.runtime.logging.JsonLogProvider;
@@ -142,6 +143,14 @@ final class HostedNode {
                 exchange,
                 Map.of("time_micros", ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
 
+    if (isReplica) {
+      HeapCapacity heap =
+          new HeapCapacity(
+              Runtime.getRuntime().maxMemory()
+                  / settings.resolveZoneOptions().computeRequiredHeapBytes());
+      router.addRoute(
+          "GET", HeapCapacity.PATH, (exchange, _) -> Responses.sendJson(exchange, heap));
+    }
     Environment environment = new Environment(loop, network, disk, router, metrics);
     http =
         self.name().role() == NodeId.Role.GATEWAY

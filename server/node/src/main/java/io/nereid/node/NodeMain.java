@@ -60,7 +60,9 @@ public final class NodeMain {
         // Held until the process ends.
         var _ = DirectoryLock.acquire(node.data());
       }
-      NodeProcess.run(server.exists() ? dropMovedReplicas(name, nodes) : nodes);
+      NodeProcess.run(
+          server.exists() ? dropMovedReplicas(name, nodes) : nodes,
+          new AddedReplicas(server, dataDirectory, nodes)::takeReady);
     } finally {
       LogWriter.STANDARD_ERROR.flush(LOG_FLUSH_TIMEOUT);
     }

@@ -3,6 +3,7 @@ package io.nereid.node;
 import io.nereid.crypto.Ed25519;
 import io.nereid.node.config.NodeDirectory;
 import io.nereid.replication.ServerLatency;
+import io.nereid.runtime.config.DirectoryLock;
 import io.nereid.runtime.logging.LogWriter;
 import io.nereid.runtime.net.NodeId;
 import java.io.IOException;
@@ -11,8 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,11 +29,18 @@ final class NodeProcess {
 
   private NodeProcess() {}
 
-  static void run(List<HostedNode.Directories> directories) throws InterruptedException {
+  /** {@code takeAdded} returns the nodes to start beside the running ones. */
+  static void run(
+      List<HostedNode.Directories> directories, Supplier<List<HostedNode.Directories>> takeAdded)
+      throws InterruptedException {
     long startTime = System.nanoTime();
     requireHeap(directories);
     HeapTarget.start();
-    List<HostedNode> nodes = startNodes(directories);
+    ServerLatency latency =
+        directories.getFirst().config().readSettings().name().role() == NodeId.Role.ZONE
+            ? new ServerLatency(HostProbe.start())
+            : new ServerLatency();
+    List<HostedNode> nodes = new CopyOnWriteArrayList<>(startNodes(directories, latency));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNodes(nodes), "node-shutdown"));
     // Compiling the vector verifier would take CPU time from the log's replay and the elections.
     // The duration of the start shows how scarce that time is (journal/start-up.md).
@@ -42,16 +52,26 @@ final class NodeProcess {
     while (true) {
       Thread.sleep(RELOAD_PERIOD);
       nodes.forEach(HostedNode::reloadConfig);
+      takeAdded.get().forEach(added -> addNode(added, nodes, latency));
+    }
+  }
+
+  /** A failure, such as a port that is in use, must not stop the nodes that run. */
+  private static void addNode(
+      HostedNode.Directories added, List<HostedNode> nodes, ServerLatency latency) {
+    try {
+      // Held until the process ends.
+      var _ = DirectoryLock.acquire(added.data());
+      nodes.add(new HostedNode(added, nodes.size(), nodes.size() + 1, latency));
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Could not start the replica of {}: {}", added.config().path(), e.toString());
     }
   }
 
   /** Starts them in parallel, since each reads its own snapshot and log. */
-  private static List<HostedNode> startNodes(List<HostedNode.Directories> directories) {
+  private static List<HostedNode> startNodes(
+      List<HostedNode.Directories> directories, ServerLatency latency) {
     Executor threads = task -> Thread.ofPlatform().daemon().name("node-start").start(task);
-    ServerLatency latency =
-        directories.getFirst().config().readSettings().name().role() == NodeId.Role.ZONE
-            ? new ServerLatency(HostProbe.start())
-            : new ServerLatency();
     int count = directories.size();
     List<CompletableFuture<HostedNode>> starts =
         IntStream.range(0, count)

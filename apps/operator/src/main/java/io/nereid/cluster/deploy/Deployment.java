@@ -234,7 +234,7 @@ public record Deployment(Path path) {
     NodeDirectory source = getNodeDirectory(topology, NodeId.LEDGER);
     NodeDirectory directory = getNodeDirectory(topology, copy);
     KeyFiles.write(directory.getSigningKeyFile(0), KeyFiles.read(source.getSigningKeyFile(0)));
-    directory.copyLedgerSettings(source);
+    directory.copyLimits(source);
   }
 
   /**
@@ -323,7 +323,7 @@ public record Deployment(Path path) {
     source.deleteFiles();
   }
 
-  private void updateServer(Topology previous, Topology next, String server) {
+  void updateServer(Topology previous, Topology next, String server) {
     new ServerDirectory(getProcessDirectory(server))
         .create(server, next.getProcess(server).stream().map(Topology.Node::name).toList());
     JvmOptionsFile options = getJvmOptionsFile(next, server);
@@ -335,7 +335,7 @@ public record Deployment(Path path) {
     }
   }
 
-  private JvmOptionsFile getJvmOptionsFile(Topology topology, String process) {
+  JvmOptionsFile getJvmOptionsFile(Topology topology, String process) {
     return new JvmOptionsFile(getProcessDirectory(process), topology, process);
   }
 
@@ -440,7 +440,7 @@ public record Deployment(Path path) {
     getJvmOptionsFile(topology, name).reset();
   }
 
-  private void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {
+  void writeZoneKey(Topology topology, int zone, int generation, ReplicaKey key) {
     for (NodeId replica : NodeId.listReplicas(zone)) {
       Path file = getNodeDirectory(topology, replica).getZoneKeyFile(zone, generation);
       KeyFiles.write(file, key.signingKey(), key.logGeneration(), key.isMoved());
@@ -508,12 +508,12 @@ public record Deployment(Path path) {
                 network.topology().getSlots(watchtower)));
   }
 
-  private CertificateIssuer getIssuer() {
+  CertificateIssuer getIssuer() {
     return new CertificateIssuer(this);
   }
 
   /** Signs the topology as its next revision, which the nodes pass on to peers and wallets. */
-  private void publishChange(ClientConfig network) {
+  void publishChange(ClientConfig network) {
     List<Topology.Node> retiredNodes = new ArrayList<>(readNetwork().topology().listPeers());
     retiredNodes.addAll(readRetiredNodes());
     retiredNodes.removeAll(network.topology().listPeers());

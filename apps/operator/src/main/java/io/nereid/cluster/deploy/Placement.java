@@ -7,6 +7,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.net.NodeId;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -265,10 +266,7 @@ public final class Placement {
       Topology topology, List<ReplicaHost> hosts, List<NodeId> watchtowers, Isolation isolation) {
     int zone = (int) Ranges.require("zone", topology.getZoneCount(), 0, Genesis.MAX_ZONES - 1);
     List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
-    for (NodeId replica : NodeId.listReplicas(zone)) {
-      ReplicaHost host = hosts.get(replica.index());
-      nodes.add(createNode(replica, host.machine, host.server, nodes, usesHttps(topology)));
-    }
+    nodes.addAll(createReplicas(topology, zone, hosts));
     return assembleTopology(
             nodes,
             append(topology.zoneWatchtowers(), watchtowers),
@@ -276,6 +274,28 @@ public final class Placement {
             topology.findPublicEndpoint(),
             isolation)
         .withMovesOf(topology);
+  }
+
+  /** Returns the nodes of a new group for {@code zone}. */
+  public static List<Topology.Node> createReplicas(
+      Topology topology, int zone, List<ReplicaHost> hosts) {
+    List<Topology.Node> nodes = new ArrayList<>(topology.listPeers());
+    int knownCount = nodes.size();
+    for (NodeId replica : NodeId.listReplicas(zone)) {
+      ReplicaHost host = hosts.get(replica.index());
+      nodes.add(createNode(replica, host.machine, host.server, nodes, usesHttps(topology)));
+    }
+    return List.copyOf(nodes.subList(knownCount, nodes.size()));
+  }
+
+  /** See {@link Topology#withAnnouncedMove}. */
+  public static Topology announceMove(
+      Topology topology, ZoneMove move, int targetGroup, List<Topology.Node> addedReplicas) {
+    Topology next = topology.withAnnouncedMove(move, targetGroup, addedReplicas);
+    return replacePeers(
+        next,
+        new ArrayList<>(next.listPeers()),
+        Sites.isOneHost(next) ? Isolation.SHARED_HOST : Isolation.SEPARATE_HOSTS);
   }
 
   private static <T> List<T> append(List<T> elements, T last) {

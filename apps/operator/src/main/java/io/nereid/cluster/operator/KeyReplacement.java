@@ -168,10 +168,12 @@ public final class KeyReplacement {
 
   private Step planStep(int zone, ZoneOperator operator) {
     List<Integer> group = topology.getGroup(zone);
+    // A new log would drop a zone that has not left the group yet.
+    List<Integer> served = topology.listServedZones(group.getFirst());
     boolean startsLog =
-        group.size() == 1
+        served.size() == 1
             || (request.change != KeyChange.ROTATION
-                && request.zones.containsAll(listUnsealed(group)));
+                && request.zones.containsAll(listUnsealed(served)));
     ZoneAccount account = ZoneOperator.requireAccount(head, zone);
     int window = connection.getNetwork().getGenesis().challengeWindow();
     boolean isRevocation = request.change == KeyChange.REVOCATION;
@@ -188,7 +190,7 @@ public final class KeyReplacement {
     int generation = account.getGeneration() + (registered.isPresent() ? 0 : 1);
     DeploymentKeyStore keys =
         new DeploymentKeyStore(
-            deployment, zone, group.size() == 1 ? generation : chooseLog(group, startsLog));
+            deployment, zone, served.size() == 1 ? generation : chooseLog(group, startsLog));
     if (registered.isPresent()) {
       return new Step(operator, keys, registered.get(), true, null);
     } else if (!isRevocation) {

@@ -75,7 +75,7 @@ public final class ZonePlanner {
         NodeReplacement.chooseIsolation(topology, hosts.getFirst().machine()));
   }
 
-  private static List<String> chooseServers(Topology topology) {
+  static List<String> chooseServers(Topology topology) {
     if (topology.listServers().isEmpty()) {
       throw new ClusterException("the network has no zone server, so name three hosts with --on");
     }

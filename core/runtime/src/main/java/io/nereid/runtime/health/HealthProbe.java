@@ -6,6 +6,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
@@ -82,6 +83,7 @@ public final class HealthProbe {
   public CompletableFuture<NodeStatus> fetchStatus(NodeId node) {
     String url = topology.getNode(node).url();
     return fetchJson(node, "/v1/status", JsonNode.class)
+        .thenCompose(status -> preferSource(node, status))
         .thenCompose(
             status ->
                 status.body == null
@@ -89,6 +91,18 @@ public final class HealthProbe {
                         new NodeStatus(node, url, null, null, status.error))
                     : fetchJson(node, "/v1/node", NodeReport.class)
                         .thenApply(report -> addReport(node, status.body, report)));
+  }
+
+  /** Until the target of a move has the zone, the source's replica reports in its place. */
+  private CompletableFuture<Answer<JsonNode>> preferSource(NodeId node, Answer<JsonNode> target) {
+    ZoneMove move = node.role() == NodeId.Role.ZONE ? topology.findMove(node.zone()) : null;
+    if (move == null || target.body == null || target.body.path("caught_up").asBoolean(true)) {
+      return CompletableFuture.completedFuture(target);
+    }
+    String url =
+        topology.getZoneUrl(NodeId.ofReplica(move.sourceGroup(), node.index()), node.zone());
+    return fetchJson(url, null, "/v1/status", JsonNode.class)
+        .thenApply(source -> source.body == null ? target : source);
   }
 
   private NodeStatus addReport(NodeId node, JsonNode status, Answer<NodeReport> report) {

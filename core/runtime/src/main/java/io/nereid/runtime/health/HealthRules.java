@@ -8,6 +8,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.WatchtowerSlot;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.config.Topology;
+import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
@@ -98,6 +99,12 @@ public final class HealthRules {
     if (topology.hasLedgerCopies() && nodes.stream().anyMatch(NodeStatus::isSingleLedger)) {
       warnings.add(
           "the ledger still runs without its copies; install its directory, and restart it");
+    }
+    ZoneMove move = topology.move();
+    if (move != null) {
+      warnings.add(
+          "zone %d is moving; if no command runs, finish with 'nereid operator move-zone %d'"
+              .formatted(move.zone(), move.zone()));
     }
     if (head != null && head.getZoneCount() != topology.getZoneCount()) {
       warnings.add(

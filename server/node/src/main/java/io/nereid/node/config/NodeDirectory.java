@@ -147,6 +147,10 @@ public record NodeDirectory(Path path) {
     return credentials;
   }
 
+  public boolean hasCertificate() {
+    return Files.exists(path.resolve("tls.crt"));
+  }
+
   public X509Certificate readCertificate() {
     try {
       return Pem.parseCertificate(Files.readString(path.resolve("tls.crt")));
@@ -268,8 +272,8 @@ public record NodeDirectory(Path path) {
             old.gateway));
   }
 
-  /** Takes the settings that decide a ledger's blocks from {@code source}. */
-  public void copyLedgerSettings(NodeDirectory source) {
+  /** Takes the settings of a ledger's rules and of a zone's limits from {@code source}. */
+  public void copyLimits(NodeDirectory source) {
     Settings own = readSettings();
     Settings other = source.readSettings();
     JsonFiles.write(

@@ -7,6 +7,7 @@ import io.nereid.zone.replica.GroupReplica;
 import io.nereid.zone.replica.Replica;
 import io.nereid.zone.replica.ReplicaKey;
 import io.nereid.zone.replica.ZoneKeys;
+import io.nereid.zone.state.ZoneStateMachine;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class MoveApi {
   private static MoveStatus getStatus(
       GroupContext group, GroupReplica log, int zone, @Nullable ReplicaKey key) {
     Replica replica = log.findZone(zone);
+    ZoneStateMachine machine = replica == null ? null : replica.getMachine();
     boolean isUsable =
         key != null && key.isMoved() && key.logGeneration() == log.getLogGeneration();
     return new MoveStatus(
@@ -47,6 +49,7 @@ public final class MoveApi {
         replica == null ? 0 : replica.getMoveNumber(),
         replica == null ? null : replica.describeMovePhase(),
         replica != null && replica.getLeader() != null,
+        machine == null ? 0 : machine.getState().getEntryCount(),
         log.isBackfilled(zone));
   }
 }

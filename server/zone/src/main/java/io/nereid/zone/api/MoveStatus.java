@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param number that of the log's last move of the zone, or 0
  * @param phase that move's, such as {@code copying} or {@code handed_over}
  * @param serving whether this replica leads the zone
+ * @param entryCount the entries in all of the zone's blocks, or 0 without its state
  * @param journaled whether its journal holds the recent blocks of the zone, which has moved in
  */
 public record MoveStatus(
@@ -26,6 +27,7 @@ public record MoveStatus(
     long number,
     @Nullable String phase,
     boolean serving,
+    long entryCount,
     boolean journaled) {
   /** Returns whether the {@code statuses} of a target's replicas show that it needs no source. */
   public static boolean hasArrived(List<MoveStatus> statuses) {

@@ -11,6 +11,7 @@ import io.nereid.testkit.chaos.fault.HotZone;
 import io.nereid.testkit.chaos.fault.LastingFaults;
 import io.nereid.testkit.chaos.fault.LostSite;
 import io.nereid.testkit.chaos.fault.LostSiteCrash;
+import io.nereid.testkit.chaos.fault.MoveZone;
 import io.nereid.testkit.chaos.fault.NetworkFaults;
 import io.nereid.testkit.chaos.fault.Overload;
 import io.nereid.testkit.chaos.fault.Procedures;
@@ -83,6 +84,10 @@ public final class Scenarios {
             "move-replica",
             "Moves a server's replicas, a watchtower and a gateway. No payment fails.",
             Procedures.createMoves()),
+        new Definition(
+            "move-zone",
+            "Moves a zone between groups, with a kill at each step. No payment fails or takes over 1 s.",
+            new MoveZone()),
         new Definition(
             "drain-watchtower",
             "Moves a watchtower's zones to the others, and removes it. No payment fails.",

@@ -37,6 +37,7 @@ class ChaosIT {
         "lost-site-crash",
         "rolling-restart",
         "move-replica",
+        "move-zone",
         "drain-watchtower",
         "add-zone",
         "partition",
