@@ -122,7 +122,7 @@ public final class WorkloadOptions {
     if (zones != null && zones != zoneCount) {
       throw new CommandException("--zones is " + zones + ", but the cluster has " + zoneCount);
     }
-    if (isTrace() && warmupSeconds != 0) {
+    if (traceFile != null && warmupSeconds != 0) {
       throw new CommandException(
           "--warmup-seconds is " + warmupSeconds + ", but a --trace has no warm-up");
     }

@@ -4,6 +4,7 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Ranges;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -19,10 +20,17 @@ public final class TraceWorkload implements Workload {
 
   private final int zones;
   private final int accountCount;
+  private final Duration warmUp;
   private final List<Payment> payments;
 
   /** {@code rows} name accounts below {@code accountCount}. */
   public TraceWorkload(List<Row> rows, int zones, int accountCount) {
+    this(rows, zones, accountCount, Duration.ZERO);
+  }
+
+  /** The rows of the {@code warmUp} have negative offsets. */
+  TraceWorkload(List<Row> rows, int zones, int accountCount, Duration warmUp) {
+    this.warmUp = warmUp;
     this.zones = (int) Ranges.require("zones", zones, 1, Genesis.MAX_ZONES);
     this.accountCount =
         (int) Ranges.require("account count", accountCount, 2, AccountTable.MAX_ACCOUNTS);
@@ -32,7 +40,7 @@ public final class TraceWorkload implements Workload {
   /** Returns the payments a second. A trace that is shorter than a second counts as one second. */
   @Override
   public double computeMeanRate() {
-    return (double) payments.size() / Math.max(1, getDuration().toSeconds());
+    return (double) payments.size() / Math.max(1, getDuration().plus(warmUp).toSeconds());
   }
 
   @Override
@@ -52,7 +60,7 @@ public final class TraceWorkload implements Workload {
 
   @Override
   public Duration getWarmUp() {
-    return Duration.ZERO;
+    return warmUp;
   }
 
   @Override
@@ -79,6 +87,7 @@ public final class TraceWorkload implements Workload {
   /** Sorts by offset. A row is never scheduled before an earlier row of its sender. */
   private List<Payment> schedulePayments(List<Row> rows) {
     long[] lastOffsets = new long[accountCount];
+    Arrays.fill(lastOffsets, -warmUp.toNanos());
     List<Payment> scheduled = new ArrayList<>(rows.size());
     for (Row row : rows) {
       long offset = Math.max(lastOffsets[row.sender], row.offsetMicros * 1_000);

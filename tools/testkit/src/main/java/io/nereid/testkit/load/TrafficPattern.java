@@ -23,15 +23,18 @@ public enum TrafficPattern {
   /** Half of the payments go from one zone to one other zone. */
   HOT_LINK,
   /** Half of the payments pass along a ring of 64 accounts. */
-  RING;
+  RING,
+  /** Each of the others in turn, for 5 s. */
+  ALL;
 
   private static final long SECOND_MICROS = 1_000_000;
+  private static final long TURN_MICROS = 5 * SECOND_MICROS;
   private static final int RING_LENGTH = 64;
 
   /** A busy sender's initial balance then lasts for 200 s at 5,000 payments a second. */
   private static final long SMALL_AMOUNT = 1;
 
-  /** Returns the payments of {@code base}, changed by this pattern. */
+  /** Returns the payments of {@code base}, changed by this pattern after the warm-up. */
   public TraceWorkload applyTo(GeneratedWorkload base) {
     SplittableRandom random = new SplittableRandom(base.seed());
     List<TraceWorkload.Row> rows = new ArrayList<>();
@@ -40,12 +43,18 @@ public enum TrafficPattern {
       TraceWorkload.Row row =
           new TraceWorkload.Row(
               usual.offsetNanos() / 1_000, usual.sender(), usual.recipient(), usual.amount());
+      TrafficPattern current =
+          this == ALL
+              ? values()[Math.floorMod(row.offsetMicros() / TURN_MICROS, values().length - 1)]
+              : this;
       TraceWorkload.Row changed =
-          random.nextDouble() < getShare() ? change(row, base, random) : row;
+          row.offsetMicros() >= 0 && random.nextDouble() < current.getShare()
+              ? current.change(row, base, random)
+              : row;
       rows.add(changed.sender() == changed.recipient() ? row : changed);
     }
     rows.sort(Comparator.comparingLong(TraceWorkload.Row::offsetMicros));
-    return new TraceWorkload(rows, base.zones(), base.getAccountCount());
+    return new TraceWorkload(rows, base.zones(), base.getAccountCount(), base.getWarmUp());
   }
 
   private double getShare() {
@@ -55,6 +64,7 @@ public enum TrafficPattern {
       case HOT_SENDER -> 1.0 / 6;
       case FAN_IN -> 2.0 / 3;
       case FAN_OUT -> 1.0 / 30;
+      case ALL -> 0;
     };
   }
 
@@ -90,6 +100,7 @@ public enum TrafficPattern {
       case HOT_LINK ->
           new TraceWorkload.Row(
               offset, chooseAccount(base, 1, random), chooseAccount(base, 2, random), row.amount());
+      case ALL -> row;
       case RING -> {
         int length = Math.min(RING_LENGTH, base.getAccountCount());
         int sender = random.nextInt(length);
