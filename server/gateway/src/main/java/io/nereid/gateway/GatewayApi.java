@@ -89,7 +89,7 @@ final class GatewayApi {
             BatchResponse.<Bytes>serve(
                 front.getLoop(),
                 exchange,
-                exchange.takeBody(),
+                BatchResponse.parseBody(exchange.takeBody()),
                 (out, outcome) -> out.writeRaw(outcome.array()),
                 this::submit));
     for (ChainName chain : ChainName.values()) {

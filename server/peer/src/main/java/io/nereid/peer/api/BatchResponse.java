@@ -61,15 +61,21 @@ public final class BatchResponse<T> {
     this.submissionCount = submissionCount;
   }
 
-  /** Passes each submission in {@code body} to {@code handler}, in order. */
+  public static List<Submission> parseBody(Bytes body) {
+    List<Submission> submissions = BatchFormat.SUBMISSIONS.decode(body.array());
+    Ranges.require("submission count", submissions.size(), 1, BatchFormat.MAX_ITEMS);
+    return submissions;
+  }
+
+  /**
+   * Passes each of the {@code submissions} from {@link #parseBody} to {@code handler}, in order.
+   */
   public static <T> void serve(
       EventLoop loop,
       HttpExchange exchange,
-      Bytes body,
+      List<Submission> submissions,
       BiConsumer<Encoder, T> outcomeWriter,
       Service.Handler<Submission, T> handler) {
-    List<Submission> submissions = BatchFormat.SUBMISSIONS.decode(body.array());
-    Ranges.require("submission count", submissions.size(), 1, BatchFormat.MAX_ITEMS);
     BatchResponse<T> response =
         new BatchResponse<>(loop, exchange, outcomeWriter, submissions.size());
     for (int index = 0; index < submissions.size(); index++) {

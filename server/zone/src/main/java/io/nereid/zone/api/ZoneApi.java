@@ -142,10 +142,12 @@ final class ZoneApi {
   private void submitBatch(HttpExchange exchange) {
     ZoneFeed feed = currentFeed.get();
     if (feed != null && !feed.isShedding() && !relay.isBacklogged()) {
+      List<Submission> submissions = BatchResponse.parseBody(exchange.takeBody());
+      feed.prefetchSenders(submissions);
       BatchResponse.serve(
           loop,
           exchange,
-          exchange.takeBody(),
+          submissions,
           (Encoder out, Bytes outcome) -> out.writeRaw(outcome.array()),
           this::submit);
       return;

@@ -5,8 +5,10 @@ import io.nereid.peer.api.Reply;
 import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ReadAuthorization;
+import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneReads;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
 final class ZoneFeed {
   /** A new leader gets all subscriptions at once, and its rounds must go on between these. */
   private static final int MAX_HEADS_PER_CALL = 512;
+
+  /** Fewer cache misses do not pay for a call. */
+  private static final int MIN_PREFETCH_COUNT = 8;
 
   private record HeadRead(Address channel, ChainName chain, LongConsumer callback) {}
 
@@ -85,6 +90,14 @@ final class ZoneFeed {
    */
   void requireScope(ReadAuthorization token) {
     token.requireScope(networkId, token.request().channel(), getTimeMillis());
+  }
+
+  /** Speeds up the admission of {@code submissions}, which must follow. */
+  void prefetchSenders(List<Submission> submissions) {
+    if (submissions.size() >= MIN_PREFETCH_COUNT) {
+      List<PublicKey> keys = submissions.stream().map(it -> it.terms().sender().key()).toList();
+      relay.runOnReplicaLoop(() -> leader.prefetchChannels(keys));
+    }
   }
 
   /** Runs {@code read} on the replica's loop, or fails {@code reply} if the term has ended. */

@@ -24,6 +24,9 @@ final class DestinationWindow {
   private static final long PROBE_PERIOD_MILLIS = 4_000;
   private static final long PROBE_MILLIS = 250;
 
+  /** A probe holds payments back, and a shorter wait has not raised the lowest latency yet. */
+  private static final long MIN_PROBED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final DelayLimit limit;
 
   /** The mean latencies of the last intervals that had a payment. */
@@ -35,14 +38,18 @@ final class DestinationWindow {
   private int finalCount;
   private long targetNanos = DelayLimit.DURATION.toNanos();
   private long congestionEndNanos;
-  private long waitEndNanos;
+
+  // The first and the last of the waits that were less than RECOVERY_NANOS apart.
+  private long firstWaitNanos;
+  private long lastWaitNanos;
 
   DestinationWindow(long nowNanos) {
     limit = new DelayLimit(nowNanos);
     Arrays.fill(meanLatencies, targetNanos / 2);
     intervalStartNanos = nowNanos;
     congestionEndNanos = nowNanos;
-    waitEndNanos = nowNanos;
+    lastWaitNanos = nowNanos - RECOVERY_NANOS;
+    firstWaitNanos = lastWaitNanos;
   }
 
   void recordFinal(long latencyNanos, long nowNanos) {
@@ -61,7 +68,10 @@ final class DestinationWindow {
   /** Congestion lasts while payments wait, since the window is what keeps the latency low. */
   void recordWait(long nowNanos) {
     recordCongestion(nowNanos);
-    waitEndNanos = congestionEndNanos;
+    if (nowNanos - lastWaitNanos >= RECOVERY_NANOS) {
+      firstWaitNanos = nowNanos;
+    }
+    lastWaitNanos = nowNanos;
   }
 
   boolean isCongested(long nowNanos) {
@@ -74,7 +84,9 @@ final class DestinationWindow {
       return Integer.MAX_VALUE;
     }
     boolean isProbing =
-        waitEndNanos - nowNanos > 0 && timeMillis % PROBE_PERIOD_MILLIS < PROBE_MILLIS;
+        nowNanos - lastWaitNanos < RECOVERY_NANOS
+            && lastWaitNanos - firstWaitNanos >= MIN_PROBED_WAIT_NANOS
+            && timeMillis % PROBE_PERIOD_MILLIS < PROBE_MILLIS;
     return isProbing ? 0 : limit.estimateCompletions(targetNanos);
   }
 

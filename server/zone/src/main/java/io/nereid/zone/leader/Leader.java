@@ -7,6 +7,7 @@ import io.nereid.protocol.api.Outcome;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.block.Books;
+import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
@@ -182,6 +183,11 @@ public final class Leader {
    */
   public boolean isShedding() {
     return admission.isShedding();
+  }
+
+  /** See {@link ZoneState#prefetchChannels}. */
+  public void prefetchChannels(List<PublicKey> keys) {
+    machine.getState().prefetchChannels(keys);
   }
 
   /** {@code arrivalNanos} is when this process received {@code submission}. */

@@ -59,6 +59,16 @@ class DestinationWindowTest {
     assertThat(result.finalPerSecond).isEqualTo(5_000);
   }
 
+  /** A probe at 12 s would hold back the 1,250 payments of 250 ms. */
+  @Test
+  void aShortStallIsNotFollowedByAProbe() {
+    runLoad(11, 5, 10, 100);
+    busyUntilMillis = nowMillis + 200;
+    assertThat(runLoad(1, 5, 10, 6).maxWaitingCount).isPositive();
+
+    assertThat(runLoad(3, 5, 10, 100).maxWaitingCount).isLessThan(500);
+  }
+
   @Test
   void delayLimitFollowsTheRate() {
     runLoad(5, 10, 10, 100);

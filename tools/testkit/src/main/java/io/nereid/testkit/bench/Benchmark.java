@@ -79,7 +79,8 @@ public final class Benchmark {
 
   public BenchReport run() throws IOException, InterruptedException {
     Ed25519.startBatchWarmUp();
-    LoadRuntime.reserveHeap(workload.getAccountCount());
+    LoadRuntime.reserveHeap(
+        workload.getAccountCount(), workload.computeMeanRate() / options.shard().count());
     try (ShardExchange shards =
             ShardExchange.join(options.shard(), options.coordinator(), settings.toString());
         LoadRuntime runtime =

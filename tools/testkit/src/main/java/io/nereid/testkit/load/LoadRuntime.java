@@ -23,6 +23,9 @@ public final class LoadRuntime implements AutoCloseable {
   /** 112 for the key and the chain heads, 32 for the final check, and the rest for cached keys. */
   private static final long HEAP_BYTES_PER_ACCOUNT = 200;
 
+  /** For each payment a second, so that a young collection starts about once in two seconds. */
+  private static final long HEAP_BYTES_PER_RATE = 24 << 10;
+
   private final ClientConfig config;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<Submitter> submitters = new ArrayList<>();
@@ -43,11 +46,13 @@ public final class LoadRuntime implements AutoCloseable {
   }
 
   /**
-   * Raises the collector's soft heap limit by the state of {@code accountCount} accounts. The
-   * launcher's limit covers only garbage; live data above it would keep the collector running.
+   * Raises the collector's soft heap limit by the state of {@code accountCount} accounts, and by
+   * the rate. The launcher's limit covers only the garbage of a light load; live data above it
+   * would keep the collector running.
    */
-  public static void reserveHeap(int accountCount) {
-    raiseSoftHeapLimit(accountCount * HEAP_BYTES_PER_ACCOUNT);
+  public static void reserveHeap(int accountCount, double paymentsPerSecond) {
+    raiseSoftHeapLimit(
+        accountCount * HEAP_BYTES_PER_ACCOUNT + (long) (paymentsPerSecond * HEAP_BYTES_PER_RATE));
   }
 
   public static void raiseSoftHeapLimit(long byteCount) {
