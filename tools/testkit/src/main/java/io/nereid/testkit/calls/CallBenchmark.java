@@ -80,6 +80,7 @@ public record CallBenchmark(int chainLength, int channelCount, Path launcher) {
         cli.timeWebhooks(merchant, rowCount / SIZE_RATIO, WEBHOOK_CONCURRENCY);
       }
       cli.timeWebhooks(small, small.creditCount() / SIZE_RATIO / SIZE_RATIO, 1);
+      grants.timeSplits(employers.getFirst(), fixture.createAccount("seller", 0));
       http.timeGrants(small);
       grants.timePolicyAndFeed(small.getAddress(), chainLength);
       http.timeAudit();

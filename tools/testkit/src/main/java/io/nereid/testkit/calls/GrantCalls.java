@@ -5,7 +5,9 @@ import io.nereid.client.WalletDirectory;
 import io.nereid.client.rpc.FeedCursor;
 import io.nereid.client.rpc.ServiceClient;
 import io.nereid.client.wallet.DeviceOptions;
+import io.nereid.protocol.api.Invoice;
 import io.nereid.protocol.block.Entry;
+import io.nereid.protocol.channel.Split;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
@@ -14,7 +16,9 @@ import io.nereid.runtime.config.KeyFiles;
 import io.nereid.testkit.calls.CallFixture.Account;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -63,6 +67,46 @@ record GrantCalls(CallFixture fixture, CallTimer timer, CliCalls cli) {
                   1));
     }
     timeDeviceCommands(owner, paymentCount, recipient);
+  }
+
+  /** Pays invoices of {@code seller} whose parts go to the zones of the fixture's payers. */
+  void timeSplits(Account payer, Account seller) {
+    for (int partCount : List.of(3, Split.MAX_PARTS)) {
+      List<Split.Part> shares =
+          fixture.payers.stream()
+              .limit(partCount - 1)
+              .map(it -> new Split.Part(it.getAddress(), 1))
+              .toList();
+      Function<String, Invoice> invoices =
+          name ->
+              seller
+                  .signer()
+                  .signInvoice(
+                      100,
+                      "split-" + partCount + name,
+                      "",
+                      Instant.now().plusSeconds(3_600),
+                      shares);
+      try (Wallet wallet = payer.openWallet()) {
+        timeCall(
+            "pay a split",
+            partCount,
+            SAMPLE_COUNT,
+            index -> CallFixture.requireFinal(wallet.pay(invoices.apply("-sdk-" + index))));
+      }
+      cli.timeCall(
+          "pay a split",
+          partCount,
+          CliCalls.SAMPLE_COUNT,
+          index ->
+              cli.runCommand(
+                  "wallet",
+                  "pay",
+                  "-w",
+                  payer.directory(),
+                  invoices.apply("-cli-" + index).toUri(),
+                  1));
+    }
   }
 
   /** The feed of {@link CallFixture#ZONE} has at least {@code creditCount} credits. */

@@ -10,6 +10,7 @@ import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Schema;
 import io.nereid.protocol.codec.Bytes;
+import io.nereid.protocol.codec.Json;
 import io.nereid.runtime.config.JsonFiles;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.http.HttpRequest;
@@ -133,6 +134,15 @@ final class MerchantSite implements AutoCloseable {
   HttpRequest createRead(String path, Map<String, String> query) {
     return new HttpRequest(
         "GET", path, query, Map.of("authorization", "Bearer " + apiKey), Bytes.EMPTY);
+  }
+
+  HttpRequest createPost(String path, String idempotencyKey, Object body) {
+    return new HttpRequest(
+        "POST",
+        path,
+        Map.of(),
+        Map.of("authorization", "Bearer " + apiKey, "idempotency-key", idempotencyKey),
+        new Bytes(Json.encode(body)));
   }
 
   String getServerUrl(int index) {

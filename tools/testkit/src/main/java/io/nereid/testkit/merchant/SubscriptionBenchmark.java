@@ -12,6 +12,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.netty.NettyEventLoop;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Measures how long one merchant server takes to bill subscribers who are all due at once. */
@@ -38,12 +41,14 @@ public final class SubscriptionBenchmark {
   private static final Duration PERIOD = Duration.ofDays(30);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_OPEN_ENROLLMENTS = 256;
+  private static final int MAX_HOLD_SAMPLES = 101;
 
   /**
    * Each time runs from the start of the period to a shop's commit of the event.
    *
    * @param enrollmentRate mandates a second that were logged and then posted to the server
    * @param listSeconds to page through the list of all these payments
+   * @param holds the median of each request for a hold afterwards
    */
   public record Report(
       int count,
@@ -53,12 +58,14 @@ public final class SubscriptionBenchmark {
       double lastSeconds,
       double serverCpuSeconds,
       long peakMemoryMib,
-      double listSeconds) {
+      double listSeconds,
+      HoldMillis holds) {
     public String toText() {
       return """
           Enrolled %.0f subscribers a second.
           Billed half after %.1f s, 90%% after %.1f s and all after %.1f s, with %.0f s of the server's CPU and a peak RSS of %d MiB.
           Listed their payments in %.1f s.
+          A hold took %.0f ms to authorize, %.0f ms to capture and %.0f ms to void.
           Each of %d subscribers was charged once."""
           .formatted(
               enrollmentRate,
@@ -68,9 +75,14 @@ public final class SubscriptionBenchmark {
               serverCpuSeconds,
               peakMemoryMib,
               listSeconds,
+              holds.authorize,
+              holds.capture,
+              holds.release,
               count);
     }
   }
+
+  public record HoldMillis(double authorize, double capture, double release) {}
 
   private final CallFixture fixture;
   private final CallFixture.Account merchant;
@@ -145,7 +157,10 @@ public final class SubscriptionBenchmark {
     for (int index = 0; index < keys.size(); index++) {
       slots.acquire();
       failure.getNow(null);
-      GrantChain mandate = signMandate(index, dueMillis);
+      // The zone would allow a second charge, so the count of credits tests the server.
+      Limits limits = new Limits(PRICE, 2 * PRICE, PERIOD.toMillis());
+      GrantChain mandate =
+          signGrant(index, 1, Grant.Kind.MANDATE, dueMillis, limits, PERIOD.multipliedBy(12));
       Map<String, String> headers = Map.of("idempotency-key", mandate.terms().label());
       int shopIndex = index;
       var _ =
@@ -181,22 +196,22 @@ public final class SubscriptionBenchmark {
     failure.getNow(null);
   }
 
-  private GrantChain signMandate(int index, long dueMillis) {
+  private GrantChain signGrant(
+      int index, long number, Grant.Kind kind, long startMillis, Limits limits, Duration lifetime) {
     Address payee = merchant.signer().address();
     Grant.Terms terms =
         new Grant.Terms(
             merchant.signer().networkId(),
             getChannel(index),
-            1,
-            Grant.Kind.MANDATE,
+            number,
+            kind,
             payee.key(),
             payee,
             null,
-            dueMillis,
-            dueMillis,
-            dueMillis + 12 * PERIOD.toMillis(),
-            // The zone would allow a second charge, so the count of credits tests the server.
-            new Limits(PRICE, 2 * PRICE, PERIOD.toMillis()),
+            startMillis + TIMEOUT.toMillis(),
+            startMillis,
+            startMillis + lifetime.toMillis(),
+            limits,
             CallFixture.formatReference(index));
     return new GrantChain(terms.sign(keys.get(index)), null);
   }
@@ -235,7 +250,8 @@ public final class SubscriptionBenchmark {
         seconds[count - 1],
         cpuTime.toMillis() / 1e3,
         site.readPeakMemoryMib(0),
-        measureList(site, loop));
+        measureList(site, loop),
+        measureHolds(site, loop));
   }
 
   /** Returns the seconds that an accountant takes to read every page, which must add up. */
@@ -248,17 +264,61 @@ public final class SubscriptionBenchmark {
           site.createRead(
               "/v1/payments",
               Map.of("from", "1970-01-01", "to", "9999-12-31", "limit", "1000", "after", after));
-      Bytes body =
-          CompletableFuture.completedFuture(request)
-              .thenComposeAsync(it -> calls.send(List.of(site.getServerUrl(0)), 0, it), loop)
-              .join();
-      JsonNode page = Json.MAPPER.readTree(body.array());
+      JsonNode page = callServer(site, calls, request);
       total +=
           page.get("entries").valueStream().mapToLong(entry -> entry.get("amount").asLong()).sum();
       after = page.path("next_after").asString("");
     }
     VerificationException.require(total == PRICE * keys.size(), "the list adds up to %s", total);
     return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private HoldMillis measureHolds(MerchantSite site, NettyEventLoop loop) {
+    JsonCalls calls = new JsonCalls(loop, new NettyHttpClient(loop, null));
+    Connection connection = fixture.getConnection();
+    int count = Math.min(MAX_HOLD_SAMPLES, keys.size());
+    double[][] millis = new double[3][count];
+    for (int index = 0; index < count; index++) {
+      GrantChain hold =
+          signGrant(
+              index,
+              2,
+              Grant.Kind.HOLD,
+              System.currentTimeMillis() - 10_000,
+              new Limits(PRICE, PRICE, 0),
+              Duration.ofHours(1));
+      GrantEvidence evidence =
+          connection.await(() -> new GrantClient(connection.getNetwork()).logGrant(hold, TIMEOUT));
+      String id = hold.terms().label();
+      List<HttpRequest> requests =
+          List.of(
+              site.createPost(
+                  "/v1/holds",
+                  id,
+                  Map.of("hold", evidence, "amount", PRICE, "valid_for_seconds", 60)),
+              site.createPost("/v1/holds/" + id + "/captures", "fare", Map.of("amount", 1)),
+              site.createPost("/v1/holds/" + id + "/void", id, Map.of()));
+      for (int step = 0; step < requests.size(); step++) {
+        long startNanos = System.nanoTime();
+        String status = callServer(site, calls, requests.get(step)).get("status").asString();
+        millis[step][index] = (System.nanoTime() - startNanos) / 1e6;
+        VerificationException.require(
+            status.equals(List.of("active", "final", "voided").get(step)),
+            "%s is %s",
+            requests.get(step).path(),
+            status);
+      }
+    }
+    Stream.of(millis).forEach(Arrays::sort);
+    return new HoldMillis(millis[0][count / 2], millis[1][count / 2], millis[2][count / 2]);
+  }
+
+  private static JsonNode callServer(MerchantSite site, JsonCalls calls, HttpRequest request) {
+    Bytes body =
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(it -> calls.send(List.of(site.getServerUrl(0)), 0, it), calls.loop())
+            .join();
+    return Json.MAPPER.readTree(body.array());
   }
 
   private Address getChannel(int index) {
