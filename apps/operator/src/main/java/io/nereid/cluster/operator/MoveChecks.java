@@ -89,7 +89,7 @@ public record MoveChecks(StatusClient client) {
                 .formatted(replica, process));
       } else if (!key.equals(status.movedKey())) {
         problems.add(
-            "%s lacks the zone's key; copy the directory of %s to its host"
+            "%s lacks the zone's key, or cannot read it; copy the directory of %s to its host"
                 .formatted(replica, process));
       } else if (heap.zoneCount() < zoneCount) {
         problems.add(

@@ -5,6 +5,8 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.core.SigningKey;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,14 @@ public final class KeyFiles {
       Hash seed,
       @Nullable Integer logGeneration,
       @Nullable Boolean moved) {}
+
+  /**
+   * A zone's key.
+   *
+   * @param logGeneration null in a file of the first release
+   * @param isMoved whether it was written for a group to which the zone moves
+   */
+  public record ZoneKey(SigningKey signingKey, @Nullable Integer logGeneration, boolean isMoved) {}
 
   private KeyFiles() {}
 
@@ -35,17 +45,26 @@ public final class KeyFiles {
             VERSION, key.getPublicKey(), key.getSeed(), logGeneration, isMoved ? true : null));
   }
 
-  public static @Nullable Integer findLogGeneration(Path file) {
-    return JsonFiles.readSecret(file, Content.class).logGeneration;
-  }
-
-  /** Returns whether a zone's key was written for a group to which the zone moves. */
-  public static boolean isMoved(Path file) {
-    return Objects.equals(JsonFiles.readSecret(file, Content.class).moved, true);
+  /** Returns null if the file does not exist. A zone's key is deleted while its replicas run. */
+  public static @Nullable ZoneKey findZoneKey(Path file) {
+    Content content;
+    try {
+      content = JsonFiles.readSecret(file, Content.class);
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NoSuchFileException) {
+        return null;
+      }
+      throw e;
+    }
+    return new ZoneKey(
+        toKey(file, content), content.logGeneration, Objects.equals(content.moved, true));
   }
 
   public static SigningKey read(Path file) {
-    Content content = JsonFiles.readSecret(file, Content.class);
+    return toKey(file, JsonFiles.readSecret(file, Content.class));
+  }
+
+  private static SigningKey toKey(Path file, Content content) {
     Ranges.require(file + ": version", content.version, VERSION, VERSION);
     SigningKey key = new SigningKey(content.seed);
     if (!key.getPublicKey().equals(content.publicKey)) {

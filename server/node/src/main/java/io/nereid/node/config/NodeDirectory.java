@@ -167,13 +167,14 @@ public record NodeDirectory(Path path) {
   /** Returns a replica's key for one zone of its group, or null if it has not been copied here. */
   public @Nullable ReplicaKey findZoneKey(int zone, int generation) {
     Path file = getZoneKeyFile(zone, generation);
+    KeyFiles.ZoneKey key = KeyFiles.findZoneKey(file);
     // A key of the first release names no log, since each key had its own.
-    return Files.exists(file)
-        ? new ReplicaKey(
-            KeyFiles.read(file),
-            Objects.requireNonNullElse(KeyFiles.findLogGeneration(file), generation),
-            KeyFiles.isMoved(file))
-        : null;
+    return key == null
+        ? null
+        : new ReplicaKey(
+            key.signingKey(),
+            Objects.requireNonNullElse(key.logGeneration(), generation),
+            key.isMoved());
   }
 
   public void deleteZoneKeysBefore(int zone, int generation) {

@@ -1,5 +1,6 @@
 package io.nereid.zone.api;
 
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.http.Responses;
 import io.nereid.zone.replica.GroupContext;
@@ -8,8 +9,10 @@ import io.nereid.zone.replica.Replica;
 import io.nereid.zone.replica.ReplicaKey;
 import io.nereid.zone.replica.ZoneKeys;
 import io.nereid.zone.state.ZoneStateMachine;
+import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Lets the operator check a move before it starts, and follow it. */
 public final class MoveApi {
@@ -29,10 +32,23 @@ public final class MoveApi {
                       Ranges.parse("zone", path.getFirst(), 0, group.topology().getZoneCount() - 1);
               String generation = exchange.getRequest().query().getOrDefault("generation", "0");
               ReplicaKey key =
-                  keys.findKey(
-                      zone, (int) Ranges.parse("generation", generation, 0, Integer.MAX_VALUE));
+                  findReadableKey(
+                      keys,
+                      zone,
+                      (int) Ranges.parse("generation", generation, 0, Integer.MAX_VALUE));
               Responses.sendJson(exchange, getStatus(group, currentReplica.get(), zone, key));
             });
+  }
+
+  /** A key that was copied with the wrong owner, or in part, must not halt a running group. */
+  private static @Nullable ReplicaKey findReadableKey(ZoneKeys keys, int zone, int generation) {
+    try {
+      return keys.findKey(zone, generation);
+    } catch (UncheckedIOException | MalformedException e) {
+      LoggerFactory.getLogger(MoveApi.class)
+          .warn("Cannot read the key of zone {}: {}", zone, e.getMessage());
+      return null;
+    }
   }
 
   private static MoveStatus getStatus(

@@ -28,8 +28,11 @@ public final class PaymentMonitor extends LoadRecorder {
   private final AtomicLong finishedCount = new AtomicLong();
   private final AtomicLong finalCount = new AtomicLong();
   private final Map<String, Long> missCounts = new ConcurrentHashMap<>();
+  private final Map<Payment, Long> offerTimes = new ConcurrentHashMap<>();
   private final Recorder latencies = new Recorder(2);
   private volatile Payment lastFinal = Payment.of(0, 0, 0, 0, 1);
+  private final AtomicLong maxWatchedNanos = new AtomicLong();
+  private volatile long watchStartTime = System.nanoTime();
   private volatile boolean isLoading;
   private volatile Consumer<Payment> missListener = _ -> {};
 
@@ -50,6 +53,9 @@ public final class PaymentMonitor extends LoadRecorder {
   @Override
   public void onOffered(Payment payment, long latenessNanos) {
     offeredCount.addAndGet(isLoading ? 1 : 0);
+    if (isLoading) {
+      offerTimes.put(payment, System.nanoTime());
+    }
   }
 
   @Override
@@ -58,6 +64,7 @@ public final class PaymentMonitor extends LoadRecorder {
       return;
     }
     finishedCount.incrementAndGet();
+    offerTimes.remove(result.payment());
     Payment payment = result.payment();
     int route = payment.sender() % zoneCount * zoneCount + payment.recipient() % zoneCount;
     long sendTime = System.nanoTime() - result.latencyNanos();
@@ -65,6 +72,9 @@ public final class PaymentMonitor extends LoadRecorder {
       finalCount.incrementAndGet();
       finalSendTimes.accumulateAndGet(route, sendTime, Math::max);
       latencies.recordValue(Math.max(0, result.latencyNanos() / 1_000_000));
+      if (sendTime - watchStartTime >= 0) {
+        maxWatchedNanos.accumulateAndGet(result.latencyNanos(), Math::max);
+      }
       lastFinal = payment;
       return;
     }
@@ -111,6 +121,22 @@ public final class PaymentMonitor extends LoadRecorder {
   /** Returns the latencies of the final payments since the last call, in milliseconds. */
   public Histogram takeLatencies() {
     return latencies.getIntervalHistogram();
+  }
+
+  /** Returns whether a payment that was offered before {@code time} has no result yet. */
+  public boolean hasOpenPaymentBefore(long time) {
+    return offerTimes.values().stream().anyMatch(offerTime -> offerTime - time < 0);
+  }
+
+  /** Starts {@link #getMaxWatchedMillis} again, without the payments that were due earlier. */
+  public void startWatch() {
+    watchStartTime = System.nanoTime();
+    maxWatchedNanos.set(0);
+  }
+
+  /** Returns the longest latency of a final payment that was due since {@link #startWatch}. */
+  public long getMaxWatchedMillis() {
+    return maxWatchedNanos.get() / 1_000_000;
   }
 
   Payment getLastFinal() {

@@ -214,7 +214,7 @@ public final class MoveZone implements Scenario {
 
   /** The longest latency of any payment bounds the stall of every zone. */
   private static void measureStall(ChaosRun run, String measurement, Runnable move) {
-    run.getPayments().takeLatencies();
+    run.getPayments().startWatch();
     long startNanos = System.nanoTime();
     move.run();
     run.recordMeasurement("move_ms", Waits.measureMillis(startNanos));
@@ -223,7 +223,11 @@ public final class MoveZone implements Scenario {
       run.waitForPayment(endNanos, zone, zone);
       run.waitForPayment(endNanos, zone, (zone + 1) % run.getOptions().zoneCount());
     }
-    long stallMillis = run.getPayments().takeLatencies().getMaxValue();
+    // A payment that the move has delayed must finish in this window.
+    Waits.waitUntil(
+        "every payment of the move has a result",
+        () -> !run.getPayments().hasOpenPaymentBefore(endNanos));
+    long stallMillis = run.getPayments().getMaxWatchedMillis();
     run.printProgress("The slowest payment took " + stallMillis + " ms");
     run.recordMeasurement(measurement, stallMillis);
     run.requireTiming(
