@@ -12,8 +12,8 @@ import java.util.TreeMap;
  * since the stream then reads it in a page. Owned by the event loop.
  */
 final class PushedRecords {
-  /** Covers a stall of over a second at the busiest merchant, since pages cost far more. */
-  private static final int MAX_RECORDS = 8_192;
+  /** Covers a stall of over a second at 20,000 credits a second, since pages cost far more. */
+  private static final int MAX_RECORDS = 24_576;
 
   /** Bounds one write. */
   private static final int MAX_TAKEN_RECORDS = 1_024;
