@@ -104,7 +104,7 @@ final class GatewayListeners implements HttpListeners {
     int streamPort = URI.create(Objects.requireNonNull(self.streamUrl())).getPort();
     edge.listenForStreams(new InetSocketAddress(bindAddress, streamPort));
     edge.listenForVisits(
-        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()), findAlternative());
+        new InetSocketAddress(bindAddress, URI.create(self.url()).getPort()), selectShedding());
     if (tls == null) {
       isWarm = true;
     } else {
@@ -171,13 +171,21 @@ final class GatewayListeners implements HttpListeners {
         Runtime.getRuntime().availableProcessors() / neighborCount / 2, 1, MAX_DEFAULT_LOOPS);
   }
 
-  private EdgeServer.Alternative findAlternative() {
-    if (network.topology().listNames(NodeId.Role.GATEWAY).size() == 1) {
-      return EdgeServer.Alternative.NONE;
+  /**
+   * The clients of an only gateway have nowhere else to go. A slow gateway keeps its clients if a
+   * load balancer chooses for them, or if all others share its cores.
+   */
+  private EdgeServer.Shedding selectShedding() {
+    Topology topology = network.topology();
+    List<Topology.Node> gateways =
+        topology.listNames(NodeId.Role.GATEWAY).stream().map(topology::getNode).toList();
+    if (gateways.size() == 1) {
+      return EdgeServer.Shedding.NEVER;
     }
-    return network.topology().listPublicHosts().isEmpty()
-        ? EdgeServer.Alternative.OTHER_GATEWAYS
-        : EdgeServer.Alternative.LOAD_BALANCER;
+    boolean hasOtherHost = gateways.stream().anyMatch(it -> !it.host().equals(self.host()));
+    return hasOtherHost && topology.listPublicHosts().isEmpty()
+        ? EdgeServer.Shedding.WHEN_FULL_OR_SLOW
+        : EdgeServer.Shedding.WHEN_FULL;
   }
 
   private void registerMetrics(Metrics metrics) {

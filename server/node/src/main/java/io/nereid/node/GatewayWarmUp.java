@@ -133,7 +133,7 @@ final class GatewayWarmUp {
             + server
                 .listenForVisits(
                     new InetSocketAddress(InetAddress.ofLiteral(HOST), 0),
-                    EdgeServer.Alternative.NONE)
+                    EdgeServer.Shedding.NEVER)
                 .getPort();
     clientFactory =
         NettyHttpClient.createIsolatedFactory(

@@ -54,12 +54,11 @@ public final class EdgeServer implements EdgeControl {
   /** A loop with less work would seldom find two connections in one round. */
   private static final double MIN_BATCHING_UTILIZATION = 0.15;
 
-  /** Where a client goes if this gateway refuses its connection. */
-  public enum Alternative {
-    NONE,
-    /** It retries after a wait, and may not know that another gateway would serve it. */
-    LOAD_BALANCER,
-    OTHER_GATEWAYS
+  /** When the main listener refuses connections that it could still hold. */
+  public enum Shedding {
+    NEVER,
+    WHEN_FULL,
+    WHEN_FULL_OR_SLOW
   }
 
   /** One loop, and the routes of its clients. */
@@ -111,9 +110,9 @@ public final class EdgeServer implements EdgeControl {
   }
 
   /** Returns the bound address. Must be called from outside the loops. */
-  public InetSocketAddress listenForVisits(InetSocketAddress address, Alternative alternative) {
-    if (alternative != Alternative.NONE) {
-      shedder.setDeflectingWhenSlow(alternative == Alternative.OTHER_GATEWAYS);
+  public InetSocketAddress listenForVisits(InetSocketAddress address, Shedding shedding) {
+    if (shedding != Shedding.NEVER) {
+      shedder.setDeflectingWhenSlow(shedding == Shedding.WHEN_FULL_OR_SLOW);
       api.queue.setShedder(shedder);
     }
     return api.listen(address);

@@ -75,7 +75,7 @@ class EdgeServerTest {
           Responses.sendJson(exchange, "counted");
         });
     server = new EdgeServer(List.of(new EdgeServer.Loop(loop, router)), tls, _ -> isProxyTrusted);
-    port = server.listenForVisits(ANY_PORT, EdgeServer.Alternative.NONE).getPort();
+    port = server.listenForVisits(ANY_PORT, EdgeServer.Shedding.NEVER).getPort();
   }
 
   @Test
@@ -237,7 +237,7 @@ class EdgeServerTest {
                 List.of(new EdgeServer.Loop(loop, router), new EdgeServer.Loop(secondLoop, router)),
                 tls,
                 _ -> false)
-            .listenForVisits(ANY_PORT, EdgeServer.Alternative.NONE)
+            .listenForVisits(ANY_PORT, EdgeServer.Shedding.NEVER)
             .getPort();
     List<SSLSocket> slowClients = new ArrayList<>();
     while (slowClients.size() < 4) {
