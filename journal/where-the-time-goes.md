@@ -163,3 +163,7 @@ At a third of this size on quiet hosts, the same load for each machine gave a p5
 b3603db9 had completed 83 to 93% on another day's machine, against 71 to 76% for 38d83f2c, so this row has not improved since. Here about 100,000 visits of each run tried a second gateway, which only adds load when all share the cores.
 
 **Next, in the order of that evidence:** a refused connection that costs the visit less, or gateways with more margin; the busiest merchant's stream; less CPU and fewer threads on zone servers; the history's growing cost.
+
+## After the changes to admission, streams and history
+
+The questions for separate machines: does the tail at full size go once gateways stop refusing work that they can do, and merchants get binary frames? Which machine limits a lost site, a launch, twice the peak and batching clients?
