@@ -48,3 +48,13 @@ What is left is mostly keys, hashes and signatures. A cross-zone payment has abo
 
 An idle zone signs its books in each epoch, at 48 bytes for each zone. So a checkpoint is XORed with an earlier one, if that halves it. The base is in the same segment, so that trimming never removes it first,
 and serves 256 checkpoints at most. The scrubber reports a record whose base is damaged as damaged too. [Idle zones](idle-zones.md) has the results.
+
+## A model's review
+
+A model that had not written the packed records, the packed runs or the checkpoints without books read them for a loss of data, and found none. It followed the bounds of `ZeroRuns`, a base beside a segment's end, a move,
+a cut and a trim, a replay without the base, the chunk and directory limits of a run, and the index entries of 38d83f2c, whose offset has another meaning. A new test cuts the power 60 times while checkpoints with bases are written.
+
+| Finding | Result |
+| --- | --- |
+| A damaged directory took 127 leaves of a run along | [Fixed](history-index.md#packed-runs) |
+| A process keeps using a base that is damaged on its disk, for up to 256 checkpoints | Left. Each is repaired from a peer like the base, and it takes a second faulty watchtower to lose one |

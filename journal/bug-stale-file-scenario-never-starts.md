@@ -39,4 +39,16 @@ before it was stopped after 10 minutes. Its one violation, the exit of a watchto
 | 4 | 2 | No payment in 120 s | It paused the leader just after it had resumed an excluded replica, which [needs that leader](../docs/security.md) for its readmission. It now waits for the readmission |
 | 5 | 3, after 13 minutes | No file `released/backfilled` in 120 s | Three rebuilt replicas had copied about 100 MB each of the zones' whole history, and were not done. The last 40 MB took 150 s. The archive had 2,890 packs, so it is inferred that each answer held one small pack |
 
-The history grows with each pass, so the last cause needs answers that span packs. The limit was not changed.
+**That inference was wrong:** answers already spanned packs. By the code, each archived block cost a search for a local copy in every index run, and a check of every later block of its chunk against every later key,
+of which the scenario adds one for each fault. A scan now takes blocks from the decoded chunk, and the pause for the rate limit overlaps the read. Three replicas then copied 8 to 10 MB/s each, instead of 0.3. The changes were not timed alone.
+
+**The next run** passed 12 of the 16 passes, in 47 minutes. In pass 13 it had injected 938 faults, and 928,060 payments were final without a wrong answer. A watchtower then took 114 s to restart, and did not serve 173,102 credits in the next 120 s.
+Its logs were not kept, so the cause is inferred. The pass had deleted the archive's two markers in turn on the running node, which then takes the archive for unmounted and stops trimming. So it did not rewrite the two trim points that were deleted next,
+and after the restart fetched its whole history from its peers. A running node now restores a missing marker. `FailingMountTest.markersThatAreLostInTurnAreNoUnmount` fails without that.
+
+**A model's comparison with dceecdca.** The faults, the limits and the checks after each fault and pass are the same, and there are more kinds of file. Two waits are new:
+
+| Wait | Verdict |
+| --- | --- |
+| For a file, before the node is stopped | As strict: it is inside the same 120 s |
+| For a resumed replica's readmission, before the next fault | **Weaker.** dceecdca paused the leader at once, and payments had to go on. Since [exclusions](../docs/security.md) that is a second fault. The wait also passed on any answer without the metric, and now requires the value 0 |

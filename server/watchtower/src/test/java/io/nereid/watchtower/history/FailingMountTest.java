@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts of a watchtower while every access to its archive directory fails. */
@@ -73,6 +74,22 @@ class FailingMountTest {
 
     assertThat(listPaths("/archive/.*")).isEmpty();
     assertThat(getTrimmedBytes()).isEqualTo(trimmedBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mounted, mounted-copy", "mounted-copy, mounted"})
+  void markersThatAreLostInTurnAreNoUnmount(String first, String second) {
+    extendHistory();
+    drive.deleteFile("/archive/" + first);
+    extendHistory();
+    drive.deleteFile("/archive/" + second);
+    long trimmedBytes = getTrimmedBytes();
+
+    extendHistory();
+
+    assertThat(getTrimmedBytes()).isGreaterThan(trimmedBytes);
+    assertThat(getCheck("archive_failing")).isZero();
+    assertThat(listPaths("/archive/mounted.*")).hasSize(2);
   }
 
   /** The first release moved whole segments there. */

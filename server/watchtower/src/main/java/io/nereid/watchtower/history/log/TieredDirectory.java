@@ -114,16 +114,38 @@ public final class TieredDirectory implements Disk {
   /** Throws {@link UncheckedIOException} if the archive was unmounted after its first use. */
   void requireMounted() {
     // The listing is slow beside the first release's segments, so it comes last.
-    if (isArchiveUsed && !canOpenMarker() && !isMounted()) {
+    if (isArchiveUsed && !canOpenMarker(MOUNTED_MARKER) && !tryRestoreMarker() && !isMounted()) {
       String message =
           "%s lacks the file %s, so it is not mounted".formatted(archive, MOUNTED_MARKER);
       throw new UncheckedIOException(message, new IOException(message));
     }
   }
 
-  private boolean canOpenMarker() {
+  /**
+   * Creates the one marker that is missing. Otherwise a later loss of the other would pass for an
+   * unmount, and stop the archiving.
+   */
+  private synchronized boolean tryRestoreMarker() {
+    List<String> missing = MOUNTED_MARKERS.stream().filter(it -> !canOpenMarker(it)).toList();
+    if (missing.size() != 1) {
+      return missing.isEmpty();
+    }
     try {
-      archive.openForReading(MOUNTED_MARKER).close();
+      archive.open(missing.getFirst()).close();
+      if (MOUNTED_MARKERS.stream().allMatch(this::canOpenMarker)) {
+        archive.syncDirectory();
+        return true;
+      }
+      archive.delete(missing.getFirst()); // An unmount has put it into the empty mount point.
+    } catch (UncheckedIOException e) {
+      // A read-only archive keeps its one marker.
+    }
+    return false;
+  }
+
+  private boolean canOpenMarker(String name) {
+    try {
+      archive.openForReading(name).close();
       return true;
     } catch (UncheckedIOException e) {
       return false;
@@ -137,6 +159,7 @@ public final class TieredDirectory implements Disk {
   /** Must precede the first deletion of a segment. */
   void markArchiveUsed() {
     if (isArchiveUsed) {
+      tryRestoreMarker();
       return;
     }
     try {
