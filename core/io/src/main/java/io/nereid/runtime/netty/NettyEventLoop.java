@@ -53,7 +53,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Deque<Runnable> waitingBlockingWork = new ArrayDeque<>();
   private final Set<Channel> unflushedChannels = new LinkedHashSet<>();
   private final AtomicLong busyNanos = new AtomicLong();
-  private final AtomicLong pollIntervalNanos = new AtomicLong();
   private final CoarseTimers coarseTimers = new CoarseTimers(this);
   private int blockingWorkCount;
 
@@ -68,7 +67,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             null,
             new DefaultThreadFactory(name + "-loop", true),
             thread ->
-                new TimedIoHandler(transport.newHandler(thread), busyNanos, pollIntervalNanos),
+                new TimedIoHandler(transport.newHandler(thread), busyNanos),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
@@ -162,15 +161,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getThreadCpuTime(executor.threadProperties().id());
-  }
-
-  /**
-   * Makes the loop sleep between polls that would follow each other within {@code interval}.
-   * Events, timers and other threads' tasks then share a wake-up, and wait for up to that long.
-   * Thread-safe.
-   */
-  public void setMinPollInterval(Duration interval) {
-    pollIntervalNanos.set(interval.toNanos());
   }
 
   /** Returns the time that the loop has not spent waiting for events. Thread-safe. */

@@ -21,21 +21,17 @@ class NettyEventLoopTest {
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 
   @Test
-  void spacesItsPollsWithoutCountingTheSleepAsBusy() throws InterruptedException {
-    try (NettyEventLoop spaced = NettyEventLoop.start("spaced", 1, Throwable::printStackTrace)) {
-      Duration interval = Duration.ofMillis(400);
-      spaced.setMinPollInterval(interval);
-      long startNanos = spaced.call(spaced::nanoTime);
-      long startBusyNanos = spaced.getBusyNanos();
+  void doesNotCountTheWaitForEventsAsBusy() throws InterruptedException {
+    loop.runAndWait(() -> {});
+    long startBusyNanos = loop.getBusyNanos();
 
-      for (int count = 0; count < 4; count++) {
-        Thread.sleep(50);
-        spaced.runAndWait(() -> {});
-      }
-
-      assertThat(spaced.nanoTime() - startNanos).isGreaterThan(interval.toNanos());
-      assertThat(spaced.getBusyNanos() - startBusyNanos).isLessThan(interval.toNanos() / 2);
+    for (int count = 0; count < 4; count++) {
+      Thread.sleep(100);
+      loop.runAndWait(() -> {});
     }
+
+    assertThat(Duration.ofNanos(loop.getBusyNanos() - startBusyNanos))
+        .isLessThan(Duration.ofMillis(200));
   }
 
   @Test
