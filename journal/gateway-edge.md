@@ -96,6 +96,8 @@ takes about 30, which is as much as a resumption saves. Parsing and writing JSON
 Batching clients paid one merchant at that rate, with a p99 of 110 ms at the payers. In two runs the merchant's new JVM fell behind within seconds, turned to pages, and lagged by up to 17 s. It verified 6,000 to 19,000 credits a second at first, and 24,000 to 41,000 later.
 Its loop was up to 60% busy. Whether its compiler, the pages or the gateway limited it was not separated, and a warm merchant was not measured.
 
+A stream now buffers 24,576 credits, since 8,192 were 0.4 s at that rate, and pages are barely faster than the credits arrive. That was derived from the limits, and not measured.
+
 ## The warm-up
 
 It had fetched `/v1/time` and converted samples for 5 s, so routes, calls and streams were compiled under the first load. It now sends whole visits to a private gateway in the same process, whose peers answer with samples.
@@ -119,3 +121,14 @@ Five machines alternated these settings every 2.5 s, at 1,875 visits a second ea
 
 None is used. The best gains 0.4 ms, and beside other busy programs a thread with `SCHED_IDLE` can starve for seconds, and hold up a safepoint.
 One process a machine would halve the compiling and some peer frames, but 25,000 streams exceed these machines' 20,000 descriptors a process.
+
+## Allocator and collector options
+
+The two gateways of each of five machines differed in these options, for 50 s at 940 visits a second. The figures are µs a visit.
+
+| Option | Measured on | Without; with | Verdict |
+| --- | --- | --- | --- |
+| glibc's `tcache_count=1024` and `hugetlb=1` | The handshake workers; the loop | 182; 182. 476; 471 | No |
+| `-XX:-ZProactive` | The collector | 21; 15, with single values from 5 to 38 | No |
+
+A visit still takes 730 µs in all, against the target of 600. No Java method has over 2.2% of the process. The kernel has 25% and BoringSSL 37%, so removing a third of the Java code's time would give 650.

@@ -133,3 +133,33 @@ The question for separate machines was whether this holds the ordinary load and 
 | **By iterations** | p50 43, p99 91 and p99.9 140 ms; no late connection or shed page | 11,730 | 83; 322 ms | 4 s | 0 |
 
 For the last minute of the first run, one machine lost 1.4 of its 4 cores. Its traffic fell to 25,200 packets a second against 33,800 on the others, which took 2,090 payments a second instead of 1,875.
+
+### Variants in a surge
+
+On slower hosts, where a check took 57 to 62 µs, five machines alternated these settings every 2.7 s under 33,000 visits a second. The cells are means of the machines' medians.
+The whole surge completed 12,490 a second, and was over 2.5 s after its end. The admitted payments' p99 was 332 ms, against 268 before it.
+
+| Variant | Payments a second and machine | Round trip to the leader, ms | Verdict |
+| --- | --- | --- | --- |
+| **8 admissions an iteration** | 2,610 | 27.9 | |
+| Admitting and sending handshakes among the iteration's tasks, not after them | 2,520 | 29.0 | Within the noise |
+| 4 admissions | 2,560 | 23.6 | Promising, but not tried at the ordinary load on slow hosts, where it refuses sooner |
+| 2 admissions, so that every handshake runs on the loop | 2,210 | 13.6 | Half the delay for 15% of the goodput |
+| Workers at nice 10 | 2,650 | 24.8 | [Not used](gateway-edge.md#thread-priorities-and-affinity) |
+| Workers with `SCHED_IDLE` | 2,680 | 24.2 | The same |
+
+Beside the ordinary load there, 5,000 cold pages a second on their own connections left 9,350 of 9,375 payments a second, against 77% before, and 98.6% of the pages were served.
+The admitted payments' p99 was 275 ms against 186. The gateways were full, so the p99 of all payments was 4.3 s, and two expired.
+
+### What is still missed
+
+| Target | Measured | What stands in the way |
+| --- | --- | --- |
+| 90% of the capacity | 11,730 and 12,490 a second. That is 98% or more of the 12,000 seen above, but this build's capacity without refusals was not measured, and is higher | Refusals take a quarter of a loop, and over half of the packets |
+| Twice the usual p99 | 3.9 times on quiet hosts, and 1.2 times on noisy ones | A full loop's iteration takes 7 ms, and the tunnel has its own queue. Two admissions an iteration would halve that |
+| Never shed admitted work | 0.2% of the signed payments expired in each surge | Probably payments that followed a hedge to another gateway, which refused their connection. Not traced |
+| Back 20 s after every node restarts | Gateways listened after 7 s. 1,000 a second became final after 25 s, and 7,200 after 45 s. The median was still 0.5 s after 85 s, and 43% of that run's payments were missed | See below |
+| A lost site | Not measured with this admission | |
+
+After a restart, the waiting visits and all streams offer several times the capacity to cold processes, whose compilers compete with the refusals. Gateways with their compiler at the normal priority, or with less inlining, recovered no faster.
+Warm code would not be enough either. At the peak a gateway has about a third of spare capacity, so 15 s of missed visits take 45 s to serve, and its streams about 25 s more. Meeting 20 s needs more gateways, and code that is compiled ahead of time.

@@ -11,6 +11,7 @@ The mean of the slowest 1% of payments had 16.3 s of `connection`, and 0.2 s of 
 
 - The losing connection is reset as soon as the other answers. Otherwise a network that is slow everywhere would do two handshakes for each visit.
 - A client whose own timer is late, or that has the server's answer in its queue, does not hedge. Late generators had hedged three times as often as the others.
+- The rule for resets has [since changed](gateway-overload.md#admission-by-iterations-and-by-the-peers-load).
 - A reset used to count as an outage, after which a waiting client reads the ledger's head to look for a seal. It now counts as an overload.
 - On a link whose handshake takes over 200 ms, a new client opens a second connection in vain, and a third beyond 1 s.
 

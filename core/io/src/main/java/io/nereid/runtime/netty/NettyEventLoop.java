@@ -66,8 +66,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         new SingleThreadIoEventLoop(
             null,
             new DefaultThreadFactory(name + "-loop", true),
-            thread ->
-                new TimedIoHandler(transport.newHandler(thread), busyNanos),
+            thread -> new TimedIoHandler(transport.newHandler(thread), busyNanos),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
