@@ -39,6 +39,8 @@
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <!-- The Java version of the SDK and of the modules that it depends on. -->
     <sdk.release>17</sdk.release>
+    <!-- The SDK's jars omit the names of local variables, to stay under 10 MB with their dependencies. -->
+    <sdk.debuglevel>source,lines</sdk.debuglevel>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-08T00:00:00Z</project.build.outputTimestamp>
     <!-- Corretto's jars for two architectures hold the same paths, so a build can have only one. -->

@@ -16,6 +16,7 @@
 
   <properties>
     <maven.compiler.release>${sdk.release}</maven.compiler.release>
+    <maven.compiler.debuglevel>${sdk.debuglevel}</maven.compiler.debuglevel>
   </properties>
 
   <dependencies>

@@ -57,6 +57,7 @@ final class Formats {
           "io.nereid.client.store.WalletStore$Summary",
           "io.nereid.client.store.OrphanedTransfers$Stored",
           "io.nereid.client.store.StoredCredits$Retention",
+          "io.nereid.client.store.StoredDraws$Slot",
           "io.nereid.client.store.StoredZoneTime$Sample",
           "io.nereid.client.store.UnpaidWithdrawals$Stored",
           "io.nereid.client.store.PaymentIndex$SimilarReferences",
