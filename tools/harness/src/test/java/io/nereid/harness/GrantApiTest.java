@@ -65,17 +65,16 @@ class GrantApiTest extends ZoneFixture {
             new GrantRevocation(ended, phone.sign(Domain.GRANT_REVOCATION, ended)));
     // With its blocks unreleased, the leader soon stops taking orders from its queues.
     network.partition(replicas, watchtowers);
-    List<CompletableFuture<HttpResponse>> answers = new ArrayList<>();
-    for (int round = 0;
-        round < 100 && answers.stream().noneMatch(CompletableFuture::isDone);
-        round++) {
-      for (int index = 0; index < 300; index++) {
-        answers.add(cluster.send(leader, flood, Duration.ofSeconds(10)));
+    CompletableFuture<HttpResponse> probe;
+    do {
+      for (int index = 0; index < 1_000; index++) {
+        var _ = cluster.send(leader, flood, Duration.ofSeconds(10));
       }
-      simulation.runFor(Duration.ofMillis(5));
-    }
-    assertThat(answers)
-        .anyMatch(it -> it.isDone() && readError(it.join()).code() == ErrorCode.OVERLOADED);
+      simulation.runFor(Duration.ofMillis(50));
+      probe = cluster.send(leader, flood, Duration.ofSeconds(10));
+      simulation.runFor(Duration.ofMillis(20));
+    } while (!probe.isDone());
+    assertThat(readError(probe.join()).code()).isEqualTo(ErrorCode.OVERLOADED);
 
     var revocation =
         cluster.send(
