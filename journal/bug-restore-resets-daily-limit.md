@@ -33,5 +33,9 @@ A server's start reads the chain backwards to the first payment whose outcome it
 Every restore ends the lease, so `KeySpending` now reads them once in each epoch, and the leader pays only after that. A limited key's request waits up to 2 s for that read, and then gets 503, also after an ordinary change of leader.
 The test is `MerchantFaultsIT.dailyLimitCountsARefundThatWasPaidJustBeforeARestoreUnderARunningServer`. A request between the restore and the next epoch is still checked against the lower count.
 `RestoreGuard` cancels it. It used to miss a backup that was newer than the wallet's last sample, which is up to half a second old. The leader now saves its lease's last committed heartbeat when the lease ends, and every
-payment follows a heartbeat, so no backup that lacks one passes. Saving before each payment was rejected for its sync. What remains needs the leader's crash too, within that half second.
+payment follows a heartbeat, so no backup that lacks one passes. Saving before each payment was rejected for its sync. 
 The test is `dailyLimitHoldsForARequestThatPrecedesTheNextEpochAfterARestore`.
+
+**With the leader's crash too,** no wallet shows that restore, as when one host runs both the leader and the database's primary. The chain does: it has a limited key's payment whose request the database lacks.
+Before its first payment, each leader now looks for one. It then adds that key's queued requests to the spending in the chain, and cancels them if the sum exceeds the limit. A request that the backup had already counted is then counted twice, which errs
+on the safe side. Cancelling every queued request was rejected, since a second change of leader would cancel valid ones. The same test covers this with `isLeaderLost`.

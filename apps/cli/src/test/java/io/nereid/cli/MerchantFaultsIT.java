@@ -532,8 +532,10 @@ class MerchantFaultsIT {
         shop.call(key, "POST", "/v1/refunds", "third", body), "daily_limit_exceeded", "amount 900");
   }
 
-  @Test
-  void dailyLimitHoldsForARequestThatPrecedesTheNextEpochAfterARestore() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dailyLimitHoldsForARequestThatPrecedesTheNextEpochAfterARestore(boolean isLeaderLost)
+      throws IOException {
     createShop(false);
     shop.pay(alice, 2_000, "order");
     String key = shop.createKey("limited", 1_000L, ApiKey.Scope.REFUND);
@@ -557,9 +559,15 @@ class MerchantFaultsIT {
         });
     // Stands for a backup that is newer than the wallet's last sample.
     Path progressFile = shop.wallet.path().resolve("merchant-progress.json");
+    if (isLeaderLost) {
+      server.close();
+    }
     Files.deleteIfExists(progressFile);
     backup.restore();
     Files.deleteIfExists(progressFile);
+    if (isLeaderLost) {
+      shop.startServer(shop.wallet, shop.database);
+    }
 
     assertThat(
             waitUntil(

@@ -29,10 +29,17 @@ final class FailureGuard {
   private final ZoneMonitor zone;
   private final StartupQueue startupQueue;
   private final KeyRevocations revocations;
+  private final KeySpending spending;
   private volatile boolean isChecked;
   private boolean isRetiredTokenMarked;
 
-  FailureGuard(Lease lease, ZoneMarkers markers, ZoneMonitor zone, StartupQueue startupQueue) {
+  FailureGuard(
+      Lease lease,
+      ZoneMarkers markers,
+      ZoneMonitor zone,
+      StartupQueue startupQueue,
+      KeySpending spending) {
+    this.spending = spending;
     this.lease = lease;
     this.markers = markers;
     this.zone = zone;
@@ -109,6 +116,7 @@ final class FailureGuard {
             new RestoreTokens(sql).finishCheck();
           });
       startupQueue.discardSnapshot();
+      spending.recheckQueuedRequests(lease);
       isChecked = true;
     } catch (ApiException | ZoneSealedException e) {
       LOG.warn("Payments wait for the zone: {}", e.getMessage());

@@ -5,25 +5,31 @@ import io.nereid.client.Connection;
 import io.nereid.client.ZoneSealedException;
 import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChannelReader;
+import io.nereid.client.wallet.Payment;
 import io.nereid.merchant.store.ApiKeys;
 import io.nereid.merchant.store.ApiKeys.LimitedKey;
 import io.nereid.merchant.store.ApiKeys.Spending;
 import io.nereid.merchant.store.Database;
 import io.nereid.merchant.store.Lease;
+import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.merchant.store.Sql;
 import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.StateRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +54,9 @@ public final class KeySpending {
   private static final int FIRST_PAGE_SIZE = 16;
 
   private record Export(Spending spending, long nanoTime) {}
+
+  /** A payment of a limited key, and that key's spending at the time. */
+  private record PaidRequest(SignedTransfer transfer, Spending spending) {}
 
   private final Database database;
   private final ZoneMarkers markers;
@@ -119,11 +128,72 @@ public final class KeySpending {
         }
       }
       List<Spending> saved = new ArrayList<>(marked);
-      saved.addAll(readPaidSpending(keys, day));
+      saved.addAll(selectHighest(readPaidRequests(keys, day)).values());
       database.call(sql -> new ApiKeys(sql).mergeSpending(saved));
       marked.forEach(this::rememberExport);
     }
     importedEpoch = epoch;
+  }
+
+  /**
+   * Must precede the first payment of {@code lease}. If the last leader crashed as the database
+   * lost its last requests, no wallet shows that, and later requests were checked without them.
+   */
+  void recheckQueuedRequests(Lease lease) {
+    List<LimitedKey> keys = listKeys();
+    if (keys.isEmpty()) {
+      return;
+    }
+    List<PaidRequest> paid = readPaidRequests(keys, ApiKeys.toEpochDay(zone.getNetworkTime()));
+    Map<String, Spending> lost =
+        selectHighest(
+            paid.stream()
+                .filter(
+                    it -> !database.call(sql -> new OutgoingPayments(sql).hasRequest(it.transfer)))
+                .toList());
+    Set<Payment.Key> paidKeys =
+        paid.stream()
+            .map(
+                it ->
+                    new Payment.Key(
+                        it.transfer.terms().recipient(), it.transfer.terms().reference()))
+            .collect(Collectors.toSet());
+    Map<String, Spending> highest = selectHighest(paid);
+    for (LimitedKey key : keys) {
+      String hash = key.spending().secretHash();
+      if (lost.containsKey(hash)) {
+        Spending spent = Objects.requireNonNull(highest.get(hash));
+        lease.runFenced(sql -> chargeQueuedRequests(sql, spent, key.dailyLimit(), paidKeys));
+      }
+    }
+  }
+
+  /** Adds the key's unpaid requests to what the chain shows as {@code spent}, or cancels them. */
+  private static void chargeQueuedRequests(
+      Sql sql, Spending spent, long limit, Set<Payment.Key> paidKeys) {
+    List<OutgoingPayment> queued =
+        new OutgoingPayments(sql)
+            .listQueuedPayments(spent.secretHash()).stream()
+                .filter(it -> !paidKeys.contains(new Payment.Key(it.recipient(), it.reference())))
+                .toList();
+    long queuedTotal = queued.stream().mapToLong(OutgoingPayment::amount).reduce(0, Math::addExact);
+    if (queuedTotal > limit - spent.amount()) {
+      new OutgoingPayments(sql).cancelForRestore(queued);
+    } else {
+      new ApiKeys(sql)
+          .mergeSpending(
+              List.of(new Spending(spent.secretHash(), spent.day(), spent.amount() + queuedTotal)));
+    }
+  }
+
+  private static Map<String, Spending> selectHighest(List<PaidRequest> requests) {
+    return requests.stream()
+        .map(PaidRequest::spending)
+        .collect(
+            Collectors.toMap(
+                Spending::secretHash,
+                spending -> spending,
+                BinaryOperator.maxBy(Comparator.comparingLong(Spending::amount))));
   }
 
   /** With {@code includesSmallChanges}, it defers none. */
@@ -149,12 +219,12 @@ public final class KeySpending {
   }
 
   /**
-   * Returns each key's highest spending in the payments of {@code day} that the database lacks. It
-   * reads the state chain backwards: the database has counted whatever preceded an outcome in it.
+   * Returns the payments of {@code keys} on {@code day} whose outcomes the database lacks. It reads
+   * the state chain backwards: the database has counted whatever preceded an outcome in it.
    */
-  private Collection<Spending> readPaidSpending(List<LimitedKey> keys, long day) {
+  private List<PaidRequest> readPaidRequests(List<LimitedKey> keys, long day) {
     SpendingSalts salts = new SpendingSalts(markers.signer());
-    Map<String, Spending> highest = new HashMap<>();
+    List<PaidRequest> paid = new ArrayList<>();
     Connection connection = markers.connection();
     ChannelReader reader =
         connection.call(
@@ -171,7 +241,7 @@ public final class KeySpending {
                 < day
             || (database.canStore(debit.terms().reference())
                 && database.call(sql -> new OutgoingPayments(sql).hasTransfer(debit.transfer())))) {
-          return highest.values();
+          return paid;
         }
         // A device can copy a salt and alter its amount, and no server signs under a grant.
         if (debit.terms().grantId() != null) {
@@ -183,14 +253,11 @@ public final class KeySpending {
               .readAmount(record.state().opening().salt(), hash, day)
               .ifPresent(
                   amount ->
-                      highest.merge(
-                          hash,
-                          new Spending(hash, day, amount),
-                          BinaryOperator.maxBy(Comparator.comparingLong(Spending::amount))));
+                      paid.add(new PaidRequest(debit.transfer(), new Spending(hash, day, amount))));
         }
       }
     }
-    return highest.values();
+    return paid;
   }
 
   private long readAmount(String hash, long day, long limit) {

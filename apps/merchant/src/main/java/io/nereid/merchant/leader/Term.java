@@ -105,7 +105,7 @@ record Term(
     Instant maxLostExpiry = zone.getNetworkTime().plus(PaymentExecutor.TIMEOUT);
     lease.runFenced(sql -> new OutgoingPayments(sql).recoverAttempts(maxLostExpiry));
     ZoneMarkers markers = new ZoneMarkers(connection, signer);
-    FailureGuard failures = new FailureGuard(lease, markers, zone, startupQueue);
+    FailureGuard failures = new FailureGuard(lease, markers, zone, startupQueue, spending);
     workers.startWorker("block-requester", new BlockRequester(markers, zone)::requestBlockIfIdle);
     workers.startWorker(
         "refund-recheck",

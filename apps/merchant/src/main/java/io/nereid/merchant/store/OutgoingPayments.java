@@ -50,6 +50,35 @@ public record OutgoingPayments(Sql sql) {
         .isPresent();
   }
 
+  /** Returns whether the table has a request that {@code transfer} may have paid. */
+  public boolean hasRequest(SignedTransfer transfer) {
+    return sql.queryFirst(
+            "SELECT 1 FROM outgoing_payments WHERE reference = ? AND recipient = ? AND status <> 'FAILED'",
+            _ -> true,
+            transfer.terms().reference(),
+            transfer.terms().recipient().toString())
+        .isPresent();
+  }
+
+  /** Returns the payments of the API key with {@code secretHash} that may still be signed. */
+  public List<OutgoingPayment> listQueuedPayments(String secretHash) {
+    return sql.query(
+        """
+        SELECT * FROM outgoing_payments WHERE due_at IS NOT NULL AND status = 'QUEUED' AND cancel_reason IS NULL
+          AND api_key IN (SELECT name FROM api_keys WHERE secret_hash = ?)
+        """,
+        OutgoingPayments::readPayment,
+        secretHash);
+  }
+
+  /** Has each of {@code payments} fail as after a restore, unless the chain has it. */
+  public void cancelForRestore(List<OutgoingPayment> payments) {
+    cancelPayments(
+        payments.stream()
+            .map(it -> it.withOutcome(OutgoingPayment.Status.FAILED, RESTORE_REASON, null))
+            .toList());
+  }
+
   /**
    * Queues those of {@code payments} whose id and reference are unused, and returns their number.
    */
