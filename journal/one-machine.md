@@ -22,7 +22,12 @@ A gateway with one loop was only half busy by its CPU time. It counted its waits
 
 Six more runs tried 13 and 16 loops for the visits, a lower priority for them, Shenandoah with huge pages in the generator or in the nodes, and a larger heap. **Their latencies are void**: the host withheld 4 to 8 cores on average, and no run sustained the rate.
 One count survived. The generator's collector took 0.8 to 2.0 cores with a soft limit of 2 GB, and at most 0.1 with 6 GB, so the limit now grows with the rate of visits.
-Those runs also show a cost: with every gateway short of CPU, 70,000 to 140,000 connections were refused and tried again, for 130,000 measured visits and their warm-up.
+Those runs also show a cost: with every gateway short of CPU, 70,000 to 140,000 connections were refused and tried again, for about 400,000 offered visits.
+
+## Result
+
+Commit 27f701a5 alternated with 38d83f2c, three times each, with 2 million shoppers and 40 s of warm-up ([figures](../docs/performance.md#10000-wallets-a-second)). Every payment became final, against 71 to 76%, at a p99 of 154 to 234 ms.
+Gateways took 690 µs, zone servers 435 and watchtowers 275. At most 82 visits of a run hedged, but gateways turned 47,000 to 76,000 connections away, of about 570,000 with the warm-up. On one machine that only adds load.
 
 ## What stands in the way
 

@@ -42,11 +42,11 @@ A stream's lag is its credits' arrival less their block's time, compared with th
 
 ## Hedging only without a sign of life
 
-On a saturated 32-core machine, about 100,000 of 600,000 visits tried a second gateway. A client cannot know whether the others are faster, and a gateway can, so the gateway now [decides who leaves](gateway-overload.md). The client only detects silence.
+On a saturated 32-core machine, about 100,000 visits of a run tried a second gateway. A client cannot know whether the others are faster, and a gateway can, so the gateway now [decides who leaves](gateway-overload.md). The client only detects silence.
 
 | Change | Its own effect |
 | --- | --- |
-| The hedge at 200 ms needs an unanswered SYN. An accepted connection waits 1 s | 19,552 of 150,000 visits hedged with nine zone servers, and 453 with three. There was no run without it on that machine |
+| The hedge at 200 ms needs an unanswered SYN. An accepted connection waits 1 s | In a run of 350,000 visits, 19,552 hedged with nine zone servers, and 453 with three. There was no run without it on that machine |
 | `102 Processing` every 700 ms, for a Java client that asks | A slow answer from a live gateway causes no hedge and no probe (`HedgingTest`). A gateway that is cut off from the zones but not from the client now costs 4 s instead of 1.4 |
 | A stream's frame says when the next is due: after four of its recent gaps | A busy merchant continues elsewhere within 4 s instead of 44 (`SilentGatewayTest`). With Poisson arrivals, under 2% of its credits should cause a keep-alive. An idle one still takes 42 s |
 | A keep-alive every few seconds for all | Rejected: 400,000 streams would need 160,000 packets a second at 5 s |
