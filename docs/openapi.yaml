@@ -20,7 +20,7 @@ info:
 
     | Code | HTTP | Outcome known | Meaning |
     | --- | --- | --- | --- |
-    | `malformed` | 400 | yes | A field is missing or out of range; the message names it |
+    | `malformed` | 400 | yes | A field is missing or out of range; the message names it. The outcome is unknown for a draw whose opening the zone does not accept |
     | `request_too_large` | 413 | yes | The body is over the limit |
     | `wrong_network` | 400 | yes | `network_id` is another network's |
     | `wrong_zone` | 400 | no | The channel belongs to another zone |

@@ -118,7 +118,7 @@ final class Admission {
           onReady.accept(request);
         };
     this.outflowShares = new OutflowShares(loop, state, netDebitCap, onResumed);
-    this.reservations = new SequenceReservations(loop, onResumed);
+    this.reservations = new SequenceReservations(loop, state, onResumed);
     this.splits = new SplitCollector(loop);
     this.limit = new DelayLimit(loop.nanoTime());
     this.sheddingEndNanos = loop.nanoTime();

@@ -4,6 +4,8 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.state.ChannelGrants;
+import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,15 +41,16 @@ final class SequenceReservations {
   }
 
   private final EventLoop loop;
+  private final ZoneState state;
   private final Consumer<Request> onReady;
 
-  /** Both are bounded by the zone's holds. */
   private final Map<Address, Turns> turnsByChannel = new HashMap<>();
 
   private final Set<Hash> recentHolds = new HashSet<>();
 
-  SequenceReservations(EventLoop loop, Consumer<Request> onReady) {
+  SequenceReservations(EventLoop loop, ZoneState state, Consumer<Request> onReady) {
     this.loop = loop;
+    this.state = state;
     this.onReady = onReady;
   }
 
@@ -59,6 +62,7 @@ final class SequenceReservations {
     boolean isIdle = !turnsByChannel.containsKey(channel);
     Turns turns = turnsByChannel.computeIfAbsent(channel, _ -> new Turns());
     turns.waitingHolds.add(holdId);
+    removeEndedHolds(channel, turns);
     if (isIdle) {
       startTurn(channel, turns);
     }
@@ -89,6 +93,7 @@ final class SequenceReservations {
   }
 
   private void startTurn(Address channel, Turns turns) {
+    removeEndedHolds(channel, turns);
     if (turns.waitingHolds.isEmpty()) {
       turnsByChannel.remove(channel);
       return;
@@ -99,6 +104,12 @@ final class SequenceReservations {
     turns.timer = loop.schedule(MAX_TURN_DURATION, () -> endTurn(channel, turns));
     recentHolds.add(holdId);
     loop.schedule(MIN_HOLD_INTERVAL, () -> recentHolds.remove(holdId));
+  }
+
+  /** A payer could otherwise queue any number of holds of its own, by voiding each in turn. */
+  private void removeEndedHolds(Address channel, Turns turns) {
+    ChannelGrants row = state.getGrants(channel.key());
+    turns.waitingHolds.removeIf(id -> row.findGrant(id) == null);
   }
 
   private void endTurn(Address channel, Turns turns) {
