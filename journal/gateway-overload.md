@@ -134,6 +134,9 @@ The question for separate machines was whether this holds the ordinary load and 
 
 For the last minute of the first run, one machine lost 1.4 of its 4 cores. Its traffic fell to 25,200 packets a second against 33,800 on the others, which took 2,090 payments a second instead of 1,875.
 
+At full size, one run of 90 s on hosts whose check took 34 µs had no reset and no shed page, and deflected 5% of the connections. The slowest 1% of the payments waited 20 ms for their connection, and history reads had a p99 of 247 ms instead of 30 s.
+Wallet to gateway took 3.8 ms at the median, and gateway to leader 5.2. The whole p99 was still 994 ms, now from the busiest zone's server.
+
 ### Variants in a surge
 
 On slower hosts, where a check took 57 to 62 µs, five machines alternated these settings every 2.7 s under 33,000 visits a second. The cells are means of the machines' medians.
@@ -157,7 +160,7 @@ The admitted payments' p99 was 275 ms against 186. The gateways were full, so th
 | --- | --- | --- |
 | 90% of the capacity | 11,730 and 12,490 a second. That is 98% or more of the 12,000 seen above, but this build's capacity without refusals was not measured, and is higher | Refusals take a quarter of a loop, and over half of the packets |
 | Twice the usual p99 | 3.9 times on quiet hosts, and 1.2 times on noisy ones | A full loop's iteration takes 7 ms, and the tunnel has its own queue. Two admissions an iteration would halve that |
-| Never shed admitted work | 0.2% of the signed payments expired in each surge | Probably payments that followed a hedge to another gateway, which refused their connection. Not traced |
+| Never shed admitted work | 0.2% of the signed payments expired in each surge | Traced on one machine: a client with two open requests asked for a second connection, and its refusal moved the client away from its first. It now waits for that one, for up to 1 s. Not measured on separate machines since |
 | Back 20 s after every node restarts | Gateways listened after 7 s. 1,000 a second became final after 25 s, and 7,200 after 45 s. The median was still 0.5 s after 85 s, and 43% of that run's payments were missed | See below |
 | A lost site | Not measured with this admission | |
 

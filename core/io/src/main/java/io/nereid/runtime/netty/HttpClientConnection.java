@@ -35,6 +35,10 @@ final class HttpClientConnection extends ChannelInboundHandlerAdapter {
     TcpOptions.delayAcknowledgements(channel);
   }
 
+  boolean hasCall() {
+    return call != null;
+  }
+
   /** Returns whether the server has answered the handshake, and this end has yet to continue. */
   boolean isHandshakeDeferred() {
     HandshakeGate gate = channel.pipeline().get(HandshakeGate.class);

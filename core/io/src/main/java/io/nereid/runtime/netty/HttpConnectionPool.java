@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,6 +45,9 @@ final class HttpConnectionPool {
   /** A server that accepts more slowly is overloaded, and further handshakes would add to that. */
   private static final Duration SLOW_CONNECT_TIME = Duration.ofSeconds(1);
 
+  /** How long calls wait for a busy connection after the server has refused a further one. */
+  private static final Duration REFUSAL_PAUSE = Duration.ofSeconds(1);
+
   private record IdleConnection(HttpClientConnection connection, long expiryNanoTime) {}
 
   private final NettyEventLoop loop;
@@ -59,6 +63,8 @@ final class HttpConnectionPool {
   private @Nullable Cancellable idleTimer;
   private boolean isClosed;
   private boolean isAborted;
+  private boolean isConnectingPaused;
+  private long releaseCount;
   private int connectionCount;
   private int connectingCount;
 
@@ -125,6 +131,7 @@ final class HttpConnectionPool {
   }
 
   void release(HttpClientConnection connection) {
+    releaseCount++;
     if (waitingCalls.isEmpty()) {
       idleConnections.addLast(
           new IdleConnection(connection, loop.nanoTime() + IDLE_TIMEOUT.toNanos()));
@@ -151,6 +158,9 @@ final class HttpConnectionPool {
   }
 
   private void connectIfNeeded() {
+    if (isConnectingPaused && hasBusyConnection()) {
+      return;
+    }
     // Grows with the pool, so that a client that needs thousands still gets them soon.
     int limit = Backports.clamp(connectionCount / 8, MIN_CONNECTING, MAX_CONNECTING);
     if (connectingCount == 0) {
@@ -219,8 +229,35 @@ final class HttpConnectionPool {
 
   private void failHandshake(HttpClientConnection connection, Throwable cause) {
     boolean isReset = cause instanceof NativeIoException || cause instanceof SocketException;
-    failWaitingCalls(new HandshakeException(describeFailure(cause), isReset));
+    HandshakeException failure = new HandshakeException(describeFailure(cause), isReset);
+    if ((isReset || cause instanceof ClosedChannelException) && hasBusyConnection()) {
+      waitForBusyConnections(failure);
+    } else {
+      failWaitingCalls(failure);
+    }
     connection.close();
+  }
+
+  /** A gateway that refuses new connections still serves those that it has admitted. */
+  private void waitForBusyConnections(HandshakeException refusal) {
+    if (isConnectingPaused) {
+      return;
+    }
+    isConnectingPaused = true;
+    long priorReleaseCount = releaseCount;
+    loop.schedule(
+        REFUSAL_PAUSE,
+        () -> {
+          isConnectingPaused = false;
+          if (releaseCount == priorReleaseCount && hasBusyConnection()) {
+            failWaitingCalls(refusal);
+          }
+          connectIfNeeded();
+        });
+  }
+
+  private boolean hasBusyConnection() {
+    return connections.stream().anyMatch(HttpClientConnection::hasCall);
   }
 
   IOException describeFailure(Throwable cause) {

@@ -17,6 +17,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import io.nereid.runtime.tls.TlsCredentials;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -77,6 +80,43 @@ class ForeignServerTest {
       assertThat(NettyFixture.takeNext(results))
           .isInstanceOfSatisfying(
               HandshakeException.class, it -> assertThat(it.isReset()).isEqualTo(isReset));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void waitsBrieflyForItsBusyConnectionAfterAFurtherOneIsRefused(boolean isFirstAnswered)
+      throws Exception {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    TlsCredentials credentials = NettyFixture.issue(AUTHORITY, NodeId.LEDGER, "127.0.0.1");
+    tls.init(new KeyManager[] {new SingleKeyManager(credentials)}, null, null);
+    try (ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      NettyHttpClient client = new NettyHttpClient(loop, Pem.encode(AUTHORITY.getCertificate()));
+      BlockingQueue<Object> results = new LinkedBlockingQueue<>();
+      String url = "https://127.0.0.1:" + server.getLocalPort();
+      Runnable call =
+          () -> client.fetch(url, HttpRequest.ofGet("/"), TIMEOUT, results::add, results::add);
+      loop.execute(call);
+      try (Socket plain = server.accept()) {
+        Socket admitted = tls.getSocketFactory().createSocket(plain, null, true);
+        readHead(admitted);
+        loop.execute(call);
+        try (Socket refused = server.accept()) {
+          assertThat(refused.getInputStream().read(new byte[4_096])).isPositive();
+          refused.setSoLinger(true, 0);
+        }
+        assertThat(results.poll(100, TimeUnit.MILLISECONDS)).isNull();
+
+        if (isFirstAnswered) {
+          writeText(admitted, "HTTP/1.1 204 No Content\r\n\r\n");
+          readHead(admitted);
+          writeText(admitted, "HTTP/1.1 204 No Content\r\n\r\n");
+          assertThat(List.of(NettyFixture.takeNext(results), NettyFixture.takeNext(results)))
+              .hasOnlyElementsOfType(HttpResponse.class);
+        } else {
+          assertThat(NettyFixture.takeNext(results)).isInstanceOf(HandshakeException.class);
+        }
+      }
     }
   }
 
