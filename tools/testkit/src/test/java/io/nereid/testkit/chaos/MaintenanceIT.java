@@ -144,11 +144,11 @@ public class MaintenanceIT {
           try (var _ = run.beginFault("restart", replica)) {
             cluster.stop(replica);
             NodeSettings.writeSettings(
-                cluster.getDeployment(), replica, "zone", Map.of("max_channels", 2_000_000));
+                cluster.getDeployment(), replica, "zone", Map.of("max_channels", 3_000_000));
             cluster.start(replica);
             Waits.waitUntil("the replica refuses to start", () -> !cluster.isRunning(replica));
             assertThat(readLog(cluster, replica))
-                .contains("max_channels is 2000000, which needs -Xmx2930m");
+                .contains("max_channels is 3000000, which needs -Xmx4395m");
             NodeSettings.writeSettings(cluster.getDeployment(), replica, "zone", Map.of());
             cluster.start(replica);
           }
