@@ -20,7 +20,7 @@ import {
   runConcurrently,
 } from '../support/test-wallets.js';
 
-const cluster = await TestCluster.startDev('--zones', '3');
+const cluster = await TestCluster.startDev('--zones', '3', '--challenge-window', '60');
 after(() => cluster.stop());
 const nereid = await loadClient(cluster.clientFile, { timeoutMillis: 120_000 });
 
@@ -176,4 +176,35 @@ test('concurrent splits and plain payments are each paid once while the leader i
   await cluster.runWithLeaderKilled(0, () => payments);
 
   assert.deepEqual(await readBalances(), [60_000n, 31_000n, 6000n, 3000n]);
+});
+
+test("a split is delivered after a recipient's zone is lost, and is not paid again after the key has moved", async () => {
+  const { key, payer, payment } = await createParties(1000n);
+  const earlier = { ...payment, reference: 'earlier' };
+  const first = await payer.pay(earlier);
+  assertStatus(first, 'final');
+  let isZoneLost = false;
+  const killAtSubmission: Fetch = (url, init) => {
+    if (!isZoneLost && (isZoneLost = url.endsWith('/v1/transfers/batch'))) cluster.signalZone(2, 'SIGKILL');
+    return fetch(url, init);
+  };
+  const wallet = await openWallet(cluster, { key, fetch: killAtSubmission });
+
+  const result = await wallet.pay(payment);
+
+  assertStatus(result, 'delivered');
+  assert.deepEqual(result.parts?.map(describeResult), ['final', 'delivered', 'final']);
+  assert.equal(describeResult(await wallet.pay({ ...payment, reference: 'later' })), 'recipient_zone_sealed');
+  assert.equal(await wallet.getBalance(), 800n);
+
+  await wallet.exit();
+  const moved = await openWallet(cluster, { key, zone: 1, balance: 500n });
+  for (const repeat of [await moved.pay(earlier), await moved.getPayment(earlier)])
+    assert.deepEqual('id' in repeat && [repeat.status, repeat.id, repeat.amount, repeat.duplicate], [
+      'final',
+      first.id,
+      100n,
+      true,
+    ]);
+  assert.equal(await moved.getBalance(), 500n);
 });
