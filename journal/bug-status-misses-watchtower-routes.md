@@ -1,4 +1,4 @@
-# `nereid status` misses broken routes to and between watchtowers (open)
+# `nereid status` missed broken routes to and between watchtowers
 
 Found by a model-run tester of the operator's tools, on real processes.
 
@@ -7,7 +7,7 @@ The same reads serve wallets while a zone has no leader, so the operator learns 
 
 **Cause.** The 503 is correct: a watchtower needs a peer to confirm that it is current. But `ConnectivityRules` has no rule for these routes, and neither a gateway's status nor a watchtower's reports them.
 
-**Possible fix.** Add the connected watchtowers to both statuses, as an optional field, and report `disconnected` after 5 s. It must not be disqualifying for a watchtower that leaders still count, or `operator restart` would refuse its peers, and a drain's temporary topologies need an exception.
-It was not attempted, since it changes the status format and what the operator's procedures wait for.
+**Fix.** `nereid status` asks each gateway and watchtower to ping the watchtowers that it needs (`RoutePings`). Heartbeats with a field in each status were the first idea, but they cost idle traffic,
+change two formats, and show a restarted node as silent for a while. The check runs only if all others pass and no drain runs, and is not disqualifying, so no procedure refuses a node for it. `/v1/ready` is unchanged.
 
-**Tests.** `ConnectivityHealthTest.gatewayThatMissesTheWatchtowersFailsStatus` and `watchtowersThatMissEachOtherFailStatus`, both expected to fail.
+**Tests.** `ConnectivityHealthTest.gatewayThatMissesTheWatchtowersFailsStatus` and `watchtowersThatMissEachOtherFailStatus`.

@@ -62,6 +62,8 @@ class MoveZoneIT {
         .contains("zone-4-0 does not answer; copy the directory");
     assertThat(runOperator(1, "move-zone", "3").toString())
         .contains("the move of zone 4 to a new group");
+    assertThat(runOperator(1, "drain-watchtower", "watchtower-0", "--dry-run").toString())
+        .contains("run 'operator move-zone 4' first");
     runOperator(0, "move-zone", "4", "--cancel");
     assertThat(deployment.getProcessDirectory("server-0").resolve("zone-4-0")).doesNotExist();
     assertThat(deployment.readNetwork().signedTopology()).isNull();
@@ -106,6 +108,7 @@ class MoveZoneIT {
             directory.resolve("cluster"),
             ClusterOptions.ofZones(5)
                 .withServers(3, List.of())
+                .withWatchtowers(4)
                 .withBlockInterval(Duration.ofMillis(200))
                 .withChallengeWindow(3_600));
     deployment = new Deployment(directory.resolve("operator"));

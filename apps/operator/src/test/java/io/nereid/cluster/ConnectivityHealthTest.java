@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions in which every node answers the probe and stays current, on a simulated network. */
 class ConnectivityHealthTest {
@@ -194,20 +193,16 @@ class ConnectivityHealthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-status-misses-watchtower-routes.md",
-      withExceptions = AssertionError.class)
   void gatewayThatMissesTheWatchtowersFailsStatus() {
     simulation.getNetwork().partition(List.of(gateway), watchtowers);
     simulation.runFor(Duration.ofSeconds(25));
 
-    assertThat(listChecks()).contains("gateway-0 disconnected");
+    assertThat(listChecks()).containsExactly("gateway-0 disconnected");
+    simulation.getNetwork().heal();
+    assertThat(listChecks()).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-status-misses-watchtower-routes.md",
-      withExceptions = AssertionError.class)
   void watchtowersThatMissEachOtherFailStatus() {
     watchtowers.forEach(
         watchtower ->
@@ -218,7 +213,9 @@ class ConnectivityHealthTest {
                     watchtowers.stream().filter(other -> !other.equals(watchtower)).toList()));
     simulation.runFor(Duration.ofSeconds(25));
 
-    assertThat(listChecks()).isNotEmpty();
+    assertThat(listChecks())
+        .containsExactly(
+            "watchtower-0 disconnected", "watchtower-1 disconnected", "watchtower-2 disconnected");
   }
 
   private List<String> listGatewayFailures() {

@@ -18,6 +18,7 @@ import io.nereid.protocol.api.Submission;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
+import io.nereid.runtime.health.SilentRoutes;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Router;
@@ -38,6 +39,7 @@ final class GatewayApi {
           "/v1/ready",
           "/v1/health",
           "/v1/node",
+          SilentRoutes.PATH,
           "/v1/time",
           "/v1/topology",
           "/metrics");

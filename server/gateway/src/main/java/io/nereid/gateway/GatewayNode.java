@@ -1,5 +1,6 @@
 package io.nereid.gateway;
 
+import io.nereid.peer.watchtower.RoutePings;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
@@ -79,6 +80,7 @@ public final class GatewayNode {
             (exchange, _) ->
                 node.ledgerProbe.probeLedger(() -> Responses.sendJson(exchange, node.getStatus())));
     env.router().addRoute("GET", "/v1/ready", (exchange, _) -> node.sendReadiness(exchange));
+    RoutePings.start(env, topology);
     Metrics metrics = env.metrics();
     metrics.registerHealthCheck(
         HealthCheck.DISCONNECTED, new IsolationCheck(env.loop(), node.backends)::findFailure);

@@ -1,6 +1,7 @@
 package io.nereid.watchtower;
 
 import io.nereid.peer.ledger.LedgerClient;
+import io.nereid.peer.watchtower.RoutePings;
 import io.nereid.protocol.api.Permissions;
 import io.nereid.protocol.api.SupportAgents;
 import io.nereid.protocol.core.Genesis;
@@ -49,6 +50,7 @@ public final class WatchtowerNode {
             credentials.generation());
     WatchtowerServices.start(
         environment, genesis, topology, ledger, store, credentials, supportAgents, permissions);
+    RoutePings.start(environment, topology);
     return new WatchtowerNode(store.listArchives());
   }
 

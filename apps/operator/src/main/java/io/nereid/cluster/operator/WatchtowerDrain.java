@@ -53,6 +53,13 @@ public record WatchtowerDrain(
 
   /** Fails unless every node can restart and the zones of {@code move} are healthy. */
   public void checkPreconditions(WatchtowerMove move) {
+    ZoneMover.findUnfinished(deployment)
+        .ifPresent(
+            plan -> {
+              throw new ClusterException(
+                  "the move of %s is unfinished; run 'operator move-zone %d' first"
+                      .formatted(plan.describe(), plan.zone()));
+            });
     deployment.readOperatorKey();
     List<Problem> problems =
         assessNetwork.get().problems().stream()

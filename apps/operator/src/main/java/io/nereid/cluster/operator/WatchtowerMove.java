@@ -5,7 +5,6 @@ import io.nereid.cluster.deploy.Placement;
 import io.nereid.node.ClusterException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.runtime.config.Topology;
-import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.net.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,12 +26,7 @@ public record WatchtowerMove(NodeId source, NodeId target, List<Integer> zones) 
    */
   public static List<WatchtowerMove> planMoves(
       Topology topology, NodeId source, List<Integer> zones, List<NodeId> candidates) {
-    ZoneMove zoneMove = topology.move();
-    if (zoneMove != null) {
-      throw new ClusterException(
-          "zone %d is moving; finish with 'operator move-zone %d'"
-              .formatted(zoneMove.zone(), zoneMove.zone()));
-    }
+
     Stream.concat(Stream.of(source), candidates.stream())
         .forEach(node -> Placement.requireNode(topology, NodeId.Role.WATCHTOWER, node));
     zones.forEach(zone -> Ranges.require("zone", zone, 0, topology.getZoneCount() - 1));

@@ -74,17 +74,21 @@ public final class ZoneMover implements AutoCloseable {
     this.timeout = timeout;
     this.listener = listener;
     files = new ZoneMoveFiles(deployment);
-    record = ProcedureRecord.of(deployment, "move-zone", MovePlan.class);
+    record = openRecord(deployment);
     client = new StatusClient(deployment.readNetwork(), REQUEST_TIMEOUT);
     checks = new MoveChecks(client);
   }
 
   /** Returns the move that an earlier call has left, in the topology or in this directory. */
   public Optional<MovePlan> findUnfinished() {
-    Topology topology = getTopology();
+    return findUnfinished(deployment);
+  }
+
+  static Optional<MovePlan> findUnfinished(Deployment deployment) {
+    Topology topology = deployment.readNetwork().topology();
     ZoneMove move = topology.move();
     if (move == null) {
-      return record.findUnfinished();
+      return openRecord(deployment).findUnfinished();
     }
     int target = topology.getGroup(move.zone()).getFirst();
     List<NodeId> added = target == move.zone() ? NodeId.listReplicas(target) : List.of();
@@ -94,6 +98,7 @@ public final class ZoneMover implements AutoCloseable {
 
   /** Fails unless the network allows {@code plan} now. It changes nothing. */
   public void checkPlan(MovePlan plan) {
+    WatchtowerDrain.requireFinished(deployment);
     Topology topology = getTopology();
     var _ = readKey(plan, requireHead());
     List<String> problems = checks.listSourceProblems(topology, plan.zone());
@@ -272,6 +277,7 @@ public final class ZoneMover implements AutoCloseable {
   }
 
   private void requireOnlyMove(MovePlan plan) {
+    WatchtowerDrain.requireFinished(deployment);
     Optional<MovePlan> other = findUnfinished().filter(it -> !it.equals(plan) || isAnnounced(plan));
     if (other.isPresent() || isAnnounced(plan)) {
       throw new ClusterException("another command is moving " + other.orElse(plan).describe());
@@ -347,6 +353,10 @@ public final class ZoneMover implements AutoCloseable {
     return checks
         .fetchHead(getTopology())
         .orElseThrow(() -> new ClusterException("the ledger does not answer"));
+  }
+
+  private static ProcedureRecord<MovePlan> openRecord(Deployment deployment) {
+    return ProcedureRecord.of(deployment, "move-zone", MovePlan.class);
   }
 
   private Topology getTopology() {

@@ -99,9 +99,6 @@ class RebalancerTest {
     assertThat(decoded.move()).isEqualTo(new ZoneMove(5, 3, 0, 2, false));
     assertThat(decoded.listServingGroups(3)).containsExactly(0, 1);
     assertThat(decoded.listInitialZones(1)).containsExactly(1, 4, 7);
-    assertThatThrownBy(
-            () -> WatchtowerMove.planMoves(decoded, NodeId.ofWatchtower(0), List.of(), List.of()))
-        .hasMessageContaining("zone 3 is moving");
   }
 
   private List<Rebalancer.Move> plan(Map<Integer, Double> loadsByZone, double otherLoad) {

@@ -10,6 +10,7 @@ import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.http.HandshakeException;
 import io.nereid.runtime.http.HttpClient;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.net.NodeId;
 import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
@@ -17,10 +18,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,6 +37,9 @@ public final class HealthProbe {
   private static final int MAX_RETRY_COUNT = 20;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  /** Each silent ping takes 500 ms, so a route gets 5 s too. */
+  private static final int MAX_PING_COUNT = 7;
 
   /** Above the request timeouts of the callers, since a slow answer looks like a slow clock. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofSeconds(15);
@@ -118,7 +124,56 @@ public final class HealthProbe {
       @Nullable LedgerHead head, List<NodeStatus> nodes) {
     Map<Integer, Long> heights = HealthRules.findReleasedHeights(head, nodes);
     return waitForSuspects(head, nodes, heights, 0)
-        .thenApply(latest -> rules.assess(head, latest, heights, listClockWarnings(latest)));
+        .thenApply(latest -> rules.assess(head, latest, heights, listClockWarnings(latest)))
+        .thenCompose(this::checkRoutes);
+  }
+
+  /** Runs only if all else passes: a node that is down or restarting would explain any silence. */
+  private CompletableFuture<NetworkHealth> checkRoutes(NetworkHealth health) {
+    if (!health.isHealthy() || HealthRules.isReassigning(health.nodes())) {
+      return CompletableFuture.completedFuture(health);
+    }
+    return combineAll(
+            Stream.of(NodeId.Role.GATEWAY, NodeId.Role.WATCHTOWER)
+                .flatMap(role -> topology.listNames(role).stream())
+                .map(node -> findBrokenRoutes(node, MAX_PING_COUNT))
+                .toList())
+        .thenApply(
+            problems ->
+                new NetworkHealth(
+                    problems.stream().flatMap(Optional::stream).toList(),
+                    health.warnings(),
+                    health.sealedZones(),
+                    health.nodes()));
+  }
+
+  private CompletableFuture<Optional<Problem>> findBrokenRoutes(NodeId node, int remainingCount) {
+    return fetchJson(node, SilentRoutes.PATH, SilentRoutes.class)
+        .thenCompose(
+            answer -> {
+              List<NodeId> silent =
+                  answer.body == null
+                      ? List.of()
+                      : answer.body.watchtowers().stream()
+                          .filter(topology.listNames()::contains)
+                          .toList();
+              if (silent.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              } else if (remainingCount == 1) {
+                // Not disqualifying, since the leaders still count every watchtower.
+                String message =
+                    "has no route to or from "
+                        + silent
+                        + ", which reads need while a zone has no leader";
+                return CompletableFuture.completedFuture(
+                    Optional.of(
+                        new Problem(
+                            node, null, HealthCheck.DISCONNECTED.getLabel(), false, message)));
+              }
+              CompletableFuture<Integer> delay = new CompletableFuture<>();
+              loop.schedule(RETRY_DELAY, () -> delay.complete(remainingCount - 1));
+              return delay.thenCompose(count -> findBrokenRoutes(node, count));
+            });
   }
 
   /** Compares the nodes with each other, since the caller's clock may be the wrong one. */

@@ -146,13 +146,7 @@ public final class HealthRules {
         .filter(node -> isBehind(node, requiredHeights))
         .forEach(node -> suspects.add(node.name()));
     // During a drain some nodes stay disconnected, and each of its steps would wait for them.
-    boolean isReassigning =
-        nodes.stream()
-                .flatMap(node -> Stream.ofNullable(node.report()))
-                .map(NodeReport::assignmentDigest)
-                .distinct()
-                .count()
-            > 1;
+    boolean isReassigning = isReassigning(nodes);
     for (Problem problem : ConnectivityRules.listProblems(dropIdleReplicas(head, nodes))) {
       NodeId node = Objects.requireNonNull(problem.node());
       if (!isReassigning || node.role() != NodeId.Role.WATCHTOWER) {
@@ -162,6 +156,16 @@ public final class HealthRules {
     }
     suspects.addAll(ConnectivityRules.listReplicasThatMiss(suspects, nodes));
     return suspects;
+  }
+
+  /** Returns whether the nodes differ in the zones' watchtowers, as during a drain. */
+  static boolean isReassigning(List<NodeStatus> nodes) {
+    return nodes.stream()
+            .flatMap(node -> Stream.ofNullable(node.report()))
+            .map(NodeReport::assignmentDigest)
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** Drops a disconnection if the node, or a replica of the same log, is already disqualified. */
