@@ -244,6 +244,21 @@ class ZoneMoveTest {
     assertThat(countHeaders()).isEqualTo(headerCount);
   }
 
+  /** Only the replicas' continuity lets the new leader sign, and so lets the watchtower recover. */
+  @Test
+  void targetSurvivesAnElectionWithOneWatchtowerLostAndOneRestarted() {
+    startMove(2);
+    finishMove();
+    assertPays(ZONE, 2);
+    List<Host> watchtowers = cluster.listWatchtowers(ZONE);
+
+    watchtowers.get(0).losePower();
+    simulation.getHost(cluster.waitForLeader(2)).crash();
+    watchtowers.get(1).restart();
+
+    assertPays(ZONE, 2);
+  }
+
   @Test
   void deposedLeaderOfTheSourceAnswersNoRead() {
     Host deposed = simulation.getHost(cluster.waitForLeader(0));

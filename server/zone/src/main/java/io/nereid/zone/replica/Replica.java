@@ -467,9 +467,11 @@ public final class Replica {
   }
 
   private boolean isContinuousAt(Hash digest) {
+    ZoneStateMachine machine = logged.getMachine();
     return getLog().isContinuous(context.getZone())
         && getLog().isCaughtUp()
-        && logged.computeDigest(ZoneStateMachine::computeDigest).equals(digest);
+        && machine != null
+        && machine.computeDigest().equals(digest);
   }
 
   private void reportConflict(String description) {
