@@ -157,8 +157,14 @@ public final class HealthProbe {
                       : answer.body.watchtowers().stream()
                           .filter(topology.listNames()::contains)
                           .toList();
-              if (silent.isEmpty()) {
+              // An earlier release lacks the route.
+              boolean hasFailed = answer.body == null && !answer.isUnknownRoute;
+              if (silent.isEmpty() && !hasFailed) {
                 return CompletableFuture.completedFuture(Optional.empty());
+              } else if (remainingCount == 1 && hasFailed) {
+                String message = "GET " + SilentRoutes.PATH + " failed: " + answer.error;
+                return CompletableFuture.completedFuture(
+                    Optional.of(new Problem(node, null, "health_unknown", false, message)));
               } else if (remainingCount == 1) {
                 // Not disqualifying, since the leaders still count every watchtower.
                 String message =

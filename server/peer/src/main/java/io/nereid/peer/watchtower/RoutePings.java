@@ -73,7 +73,7 @@ public final class RoutePings {
     }
     waiting.add(exchange);
     if (waiting.size() == 1) {
-      nonce = env.loop().getRandom().nextLong();
+      nonce = env.loop().getRandom().nextLong(Long.MAX_VALUE);
       silent.addAll(watchtowers);
       watchtowers.forEach(node -> env.network().send(node, TOPIC, new Message(nonce, false)));
       timer = env.loop().schedule(TIMEOUT, this::finishRound);
