@@ -62,7 +62,9 @@ class MoveZoneIT {
         .contains("zone-4-0 does not answer; copy the directory");
     assertThat(runOperator(1, "move-zone", "3").toString())
         .contains("the move of zone 4 to a new group");
-    assertThat(runOperator(1, "drain-watchtower", "watchtower-0", "--dry-run").toString())
+    assertThat(
+            runOperator(1, "drain-watchtower", "watchtower-0", "--command=true", "--dry-run")
+                .toString())
         .contains("run 'operator move-zone 4' first");
     runOperator(0, "move-zone", "4", "--cancel");
     assertThat(deployment.getProcessDirectory("server-0").resolve("zone-4-0")).doesNotExist();
