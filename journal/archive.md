@@ -76,4 +76,22 @@ before and 182 ms after, but the machine was quieter too, so the change's own ga
 
 ## Not measured
 
-The CPU cost of archiving, which includes an index lookup for each channel of a segment; a remote bucket; and years of index runs.
+A distant bucket, and years of index runs.
+
+## At 30,000 payments a second
+
+The questions for separate machines: does archiving keep up with 30,000 batched payments a second on one triple, and does a watchtower's heap stay bounded at 83,000?
+
+Each row is one run of about four minutes: 16 zones on three servers, three watchtowers of 4 cores, and SeaweedFS on another machine. The log had four segments of 256 MiB, so that archiving started early. The payments add 28 MB/s to it.
+
+| Build | Trimmed, MB/s | Watchtowers' cores; largest, GiB | Their collectors, cores | Payments' p99 in each minute, ms |
+| --- | --- | --- | --- | --- |
+| Two requests for each chunk; a step holds 16 MiB of decoded blocks | About 6 | 1.6 to 2.4; 2.2 | 0.37 to 0.61 | 17,695; 2,327; 218 |
+| One request for a pack's chunks, which are decoded in turn; up to four threads | 19 | 1.7 to 1.9; 1.8 | 0.31 to 0.36 | 2,245; 1,004; 397 |
+
+The hosts differed, and the changes were not measured alone. The first run had no bucket for its first 110 s. Both started on cold zone servers, which probably explains their first minutes.
+
+**Archiving did not keep up.** A zone uploads its snapshot about every six minutes at this rate, and the blocks after it stay local. So with a log of 40 s, most trimmed blocks were appended again, and verified again with their copy's segment:
+the log grew by 47 MB/s, and the copies took 42% of the archiving's CPU. With a log that is longer than that interval, the estimate is 33 MB/s. That was not measured.
+
+**At 83,000 a second** without an archive, the three zone servers completed about 55,000. The watchtowers then took 1.0 to 1.8 cores, and 1.3 and 1.5 GiB. The third lost 2.1 cores to other tenants, lagged, and took 3.4 GiB. So 83,000 remains unmeasured, and would take 1.5 to 2.7 cores by estimate.

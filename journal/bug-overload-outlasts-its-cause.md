@@ -35,6 +35,7 @@ moment, and the slowest payment took 118 ms instead of about 35. No collection r
 | | Also with the idle thread's probe | Goodput 82%, and 107% with backpressure; recovery in time. **Failed**, since the watchtowers took 1,109 to 1,492 MiB against 1,024, they served no audit three times, and some transfers had no verdict for 153 s. One read also showed a final state as pending (`LinearizableReads`). That check excuses `nereid-finality: unknown` only around a fault, and whether the answer had that label was not recorded. It probably had: the nodes were confined for 209 s before the first fault, and a model's reading found no path that drops the label. The violation now names it |
 | | 79287051, with unit tests on the same CPUs for a minute | **Failed** in the same way: 1,187 to 1,768 MiB, three audits, and verdicts after 86 s. Goodput 67%. No read was reported |
 | | The same, with history at the acceptor's [priority](acceptor.md#two-loops) | **Passed**, with 852 MiB. The capacity was taken early, at 6,562 a second against 12,313 in the run before, so the overload was milder |
+| | That change on later code, at a load average of 90 | **Failed**: a goodput of 51% of 10,483 a second, and the backlog outlasted 120 s. The watchtowers took at most 919 MiB. Leaders reported links down and stalled connections to each other, and three audits were stale. The cause was not found |
 | `slow-server --servers 3 --zones 4 --rate 300` | The client loop | Passed, with a p99 of at most 22 ms |
 
 While 16 cold JVMs share two CPUs, `overload`'s first half minute can complete under 200 payments a second, where 38d83f2c completed 1,600. The watchtowers' history loops, which then ran at a lower priority, left connections unanswered.

@@ -46,6 +46,8 @@ of which the scenario adds one for each fault. A scan now takes blocks from the 
 Its logs were not kept, so the cause is inferred. The pass had deleted the archive's two markers in turn on the running node, which then takes the archive for unmounted and stops trimming. So it did not rewrite the two trim points that were deleted next,
 and after the restart fetched its whole history from its peers. A running node now restores a missing marker. `FailingMountTest.markersThatAreLostInTurnAreNoUnmount` fails without that.
 
+With that fix, a copy that starts at pass 13 passed the last four passes on a new network: 295 faults in 10 minutes. **No single run has reached the end.** The history's read took 54 s in pass 12, and grows with each pass toward its limit of 120 s.
+
 **A model's comparison with dceecdca.** The faults, the limits and the checks after each fault and pass are the same, and there are more kinds of file. Two waits are new:
 
 | Wait | Verdict |

@@ -41,5 +41,18 @@ Three runs on one cluster of a third of the full size had 120,000 shoppers, so t
 The acceptor's code was the same in all three, so its column shows how much the hosts and the block sizes varied. Relative to it, history took 1.87, 1.62 and 1.49. The third run was twice as long, and had the priority experiment in its second half.
 Spacing the polls showed no gain beyond that noise and delays every read, so it was not kept.
 
-**The target of 120 µs is missed.** The acceptor and its syncs alone take 110 to 140 µs, in a [flat profile](acceptor.md#cpu-on-separate-machines). A page's token takes 9 µs a payment, or 3%. A MAC from the leader would save that, but needs a key
+**The target of 120 µs is missed.** The acceptor and its syncs alone take 110 to 140 µs, in a [flat profile](acceptor.md#cpu-on-separate-machines). A page's token takes 3 to 5%. A MAC from the leader would save that, but needs a key
 between each leader and its watchtowers and a new field in three messages, so it was not built.
+
+**At full size**, four runs followed each other on one network, on other hosts than before:
+
+| Run | Watchtowers, µs a payment | Largest, GiB |
+| --- | --- | --- |
+| 1, on a new network | 278 | 1.4 |
+| 2, in which a site was cut off and returned | 303 | 3.7 |
+| 3 | 269 | 3.8 |
+| 4, a launch day, with more payments | 246 | 3.7 |
+
+So the CPU no longer grew. In run 1 the watchtowers wrote 6.5 KB a payment, against 5.4 before, and a block took 1.5 to 2.6 ms from its arrival to its sync.
+**The memory is not flat.** A returning watchtower's catch-up filled its heap, and the process had not given that back two runs later. The queues of a catch-up hold 96 MiB of blocks, which take about seven times that once decoded.
+Smaller queues, and a shorter `ZUncommitDelay` than 300 s, were not tried.
