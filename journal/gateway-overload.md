@@ -162,7 +162,7 @@ The admitted payments' p99 was 275 ms against 186. The gateways were full, so th
 | Twice the usual p99 | 3.9 times on quiet hosts, and 1.2 times on noisy ones | A full loop's iteration takes 7 ms, and the tunnel has its own queue. Two admissions an iteration would halve that |
 | Never shed admitted work | 0.2% of the signed payments expired in each surge | Traced on one machine: a client with two open requests asked for a second connection, and its refusal moved the client away from its first. It now waits for that one, for up to 1 s. Not measured on separate machines since |
 | Back 20 s after every node restarts | Gateways listened after 7 s. 1,000 a second became final after 25 s, and 7,200 after 45 s. The median was still 0.5 s after 85 s, and 43% of that run's payments were missed | See below |
-| A lost site | Not measured with this admission | |
+| A lost site at the full rate | One full-size run: 19,000 to 23,000 a second for the first 9 s, and then about 27,500, against 10,900 to 17,900 of 20,000 with the pacer. 1% of the payments expired | Eleven machines carry 2,500 visits a second each, which is their capacity in a surge. The six remaining servers queued too |
 
 After a restart, the waiting visits and all streams offer several times the capacity to cold processes, whose compilers compete with the refusals. Gateways with their compiler at the normal priority, or with less inlining, recovered no faster.
 Warm code would not be enough either. At the peak a gateway has about a third of spare capacity, so 15 s of missed visits take 45 s to serve, and its streams about 25 s more. Meeting 20 s needs more gateways, and code that is compiled ahead of time.
