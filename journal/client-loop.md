@@ -104,9 +104,12 @@ Meanwhile the leader allocated 100 MB a second: 55% for large pages, and in some
 | No heap copy of a large response, and an encoder that keeps its buffer for a full page | 55 to 85 | 1,012; 904; 956 |
 | Also a target of 448 MiB | 60 to 117 | 1,093; 1,521; 1,219; 1,302 |
 | **Also one large page a second while the heap is above its target** | 94 to 135 | 769; 772; 941; 793; 1,024; 768 |
+| The same, with a target that also follows the allocation rate | 93 to 129 | 817; 872; 1,001; 1,068 |
+| None of these, straight afterwards | 89 to 111 | 944; 1,402; 1,044 |
 
 The lower target shows no gain by itself, since the load rose. Refusing a page while unsent responses are at their limit was not built: the profile showed that every rendered page had been sent.
-At load averages over 100, three runs missed the 3 s for a payment, with 4.5, 4.5 and 7.2 s, and one the status request. The last of those had every change.
+**The scenario still fails on such a machine.** Of the ten runs with every change, one exceeded the memory limit, one missed the status request, and three missed the 3 s for a payment, with 7 to 10 s.
+Without them, one of the last three runs missed it too, with 4.6 s. The log of one such run shows a leader that kept paying in 0.3 to 1.4 s, so the wait is probably for its starved client loop. No run had idle CPUs.
 
 A lookup is exempt from both bounds, so a channel with a thousand payments of one reference could evade them.
 

@@ -160,7 +160,7 @@ The admitted payments' p99 was 275 ms against 186. The gateways were full, so th
 | --- | --- | --- |
 | 90% of the capacity | 11,730 and 12,490 a second. That is 98% or more of the 12,000 seen above, but this build's capacity without refusals was not measured, and is higher | Refusals take a quarter of a loop, and over half of the packets |
 | Twice the usual p99 | 3.9 times on quiet hosts, and 1.2 times on noisy ones | A full loop's iteration takes 7 ms, and the tunnel has its own queue. Two admissions an iteration would halve that |
-| Never shed admitted work | 0.2% of the signed payments expired in each surge | Traced on one machine: a client with two open requests asked for a second connection, and its refusal moved the client away from its first. It now waits for that one, for up to 1 s. Not measured on separate machines since |
+| Never shed admitted work | 0.2% of the signed payments expired in each surge | Traced on one machine: a client with two open requests asked for a second connection, and its refusal moved the client away from its first. It now waits for that one, for up to 1 s. In one local surge, payments then met no refused connection, against 21. Not measured on separate machines since |
 | Back 20 s after every node restarts | Gateways listened after 7 s. 1,000 a second became final after 25 s, and 7,200 after 45 s. The median was still 0.5 s after 85 s, and 43% of that run's payments were missed | See below |
 | A lost site at the full rate | One full-size run: 19,000 to 23,000 a second for the first 9 s, and then about 27,500, against 10,900 to 17,900 of 20,000 with the pacer. 1% of the payments expired | Eleven machines carry 2,500 visits a second each, which is their capacity in a surge. The six remaining servers queued too |
 
