@@ -245,6 +245,37 @@ class MerchantGrantsIT {
         count -> count == debits.size());
   }
 
+  @Test
+  void capturesSinceTheBackupAreReportedAfterARestore() {
+    MerchantServer first = shop.startServer(shop.wallet, shop.database);
+    authorize("ride", placeHold("ride", LIFETIME), 10_000);
+    MerchantBackup backup = MerchantBackup.create(shop.database, databaseType.equals("postgresql"));
+    // These credits precede the capture's, so the next server reads that after the hold's status.
+    for (int i = 0; i < 200; i++) {
+      shop.pay(alice, 1, "tea-" + i);
+    }
+    JsonNode fare = capture("ride", "fare", 10_000);
+    shop.waitForWebhooks("hold_ended", 1);
+    first.close();
+
+    backup.restore();
+    shop.startServer(shop.wallet, shop.database);
+
+    List<String> ends =
+        waitUntil(
+            () ->
+                shop.get("/v1/events?limit=1000")
+                    .get("events")
+                    .valueStream()
+                    .filter(event -> joinFields(event, "/type").equals("hold_ended"))
+                    .map(event -> joinFields(event, "/hold/status", "/hold/captured_amount"))
+                    .toList(),
+            events -> !events.isEmpty());
+    assertThat(ends).containsExactly("captured 10000");
+    assertThat(joinFields(capture("ride", "fare", 10_000), "/status", "/transfer_id"))
+        .isEqualTo("final " + joinFields(fare, "/transfer_id"));
+  }
+
   private List<StateRecord> listCharges() {
     return alice.getViewer().readPage(Chain.STATES, 1, 1_000).records();
   }

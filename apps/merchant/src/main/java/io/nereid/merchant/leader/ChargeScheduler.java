@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Moves the due subscriptions and holds to the {@link ChargeExecutor}, and their outcomes back. */
 final class ChargeScheduler {
@@ -50,6 +51,12 @@ final class ChargeScheduler {
       new LinkedBlockingQueue<>();
   private int inFlightCount;
 
+  /** The last credit from before this term, or null before its first round. */
+  private @Nullable Long initialCreditSequence;
+
+  /** Until then, the table of charges may lack a capture that a restore has lost. */
+  private boolean areInitialCreditsRecorded;
+
   ChargeScheduler(
       Lease lease,
       ChargeExecutor executor,
@@ -65,6 +72,7 @@ final class ChargeScheduler {
 
   void runRound() throws InterruptedException {
     zone.waitForNetworkTime();
+    checkInitialCredits();
     if (outcomes.isEmpty()) {
       outcomeSignal.await(POLL_INTERVAL);
     }
@@ -89,7 +97,7 @@ final class ChargeScheduler {
     eventSignal.notifyWaiter();
     inFlightCount += attempts.size();
     for (ChargeExecutor.Attempt attempt : attempts) {
-      CompletableFuture<ChargeExecutor.Outcome> outcome = executor.runAttempt(attempt);
+      CompletableFuture<ChargeExecutor.Outcome> outcome = runAttempt(attempt);
       var _ =
           outcome.whenComplete(
               (_, _) -> {
@@ -97,6 +105,31 @@ final class ChargeScheduler {
                 outcomeSignal.notifyWaiter();
               });
     }
+  }
+
+  private void checkInitialCredits() {
+    if (areInitialCreditsRecorded) {
+      return;
+    }
+    if (initialCreditSequence == null) {
+      initialCreditSequence = zone.getCreditSequence();
+    }
+    areInitialCreditsRecorded =
+        lease.database().call(sql -> new Events(sql).readCursors()).creditCursor()
+            >= initialCreditSequence;
+  }
+
+  /** The end of a hold is repeated later if its {@code captured_amount} could be too low. */
+  private CompletableFuture<ChargeExecutor.Outcome> runAttempt(ChargeExecutor.Attempt attempt) {
+    boolean mayEnd = areInitialCreditsRecorded || attempt.grant().kind() != StoredGrant.Kind.HOLD;
+    return executor
+        .runAttempt(attempt)
+        .thenApply(
+            outcome ->
+                mayEnd || !outcome.grant().hasEnded()
+                    ? outcome
+                    : new ChargeExecutor.Outcome(
+                        attempt.grant(), outcome.charges(), outcome.startMillis(), false));
   }
 
   /** Store, then draw: a subscription gets the charge of its current period, unless it has it. */

@@ -138,7 +138,7 @@ record DeliveryRecorder(
       }
       matched.add(charge == null ? event : event.withCharge(charge));
     }
-    new Charges(sql).saveOutcomes(paid);
+    new Charges(sql).savePaidCharges(paid, zone.getNetworkTime().toEpochMilli());
     return matched;
   }
 

@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The table of charges. A transaction that needs a charge's grant too locks that first. */
@@ -70,6 +71,14 @@ public record Charges(Sql sql) {
               charge.status().name(), charge.reason(), charge.transferId(), charge.reference()
             },
         Charges::readCharge);
+  }
+
+  /** Makes {@code paid} final, and inserts those of them that a restore has lost. */
+  public void savePaidCharges(List<Charge> paid, long timeMillis) {
+    Set<Charge> saved = Set.copyOf(saveOutcomes(paid));
+    List<Charge> others = paid.stream().filter(charge -> !saved.contains(charge)).toList();
+    insertCharges(others, timeMillis);
+    saveOutcomes(others);
   }
 
   private static Charge readCharge(ResultSet row) throws SQLException {
