@@ -76,6 +76,15 @@ A wrong guess was that refused transfers of the whole balance would starve a lar
 **Left.** Consecutive calls take 10 ms even when they only read, since `prepare` and the status share the leader's batches of read tokens; the fastest first call took 2 ms.
 A refusal near the net debit cap can still show whether a title covers an amount above the sender's share. A hold reserves nothing of a policy's limit.
 
+## Faults found by a model-labelled review
+
+| Fault | Shown | Fix | Rejected |
+| --- | --- | --- | --- |
+| Both SDKs signed the next number after each `grant_ended`, which no signature covers | With a lying gateway, one `placeHold` of 100 let its payee capture 500, in the five rounds of the test | One call signs one number, and a wallet's calls run in turn. A race with another wallet is now an error | A zone that refuses a second grant of a label, or a revocation before the next number: the payee can drain and end each grant first |
+| A grant starts 10 s early and expired a full lifetime after the call, so its last 10 s began another period | A mandate of 2 periods paid 3 times. A merchant server charges at each period's start | The expiry is cut to the end of the last whole period | An earlier expiry for every grant, which breaks short holds |
+| Java's `getCharge` did not wait for the wallet's own draws, as TypeScript's does | `not_found` for a queued charge that was then paid | It waits for the payer's calls | |
+| After a restore, a capture's credit updated a row that was lost | `hold_ended` said `ended` with 0 captured, for a hold that was captured whole | The credit inserts the row, and a hold's end waits for the credits from before the term | Stopping all charges until then, which would put them behind a backlog |
+
 ## TypeScript and the console
 
 | Decision | Reason | Rejected |

@@ -1,6 +1,7 @@
 // Signs a grant of a wallet's channel and has it logged, once for each draft.
 import type { Channel } from '../client/channel.js';
 import { verifyWhenConfirmed } from '../client/confirmation.js';
+import { waitUnlessAborted } from '../client/deadline.js';
 import { hasErrorCode } from '../client/http.js';
 import type { Network } from '../client/network.js';
 import { describeValue, InputError, NereidError } from '../errors.js';
@@ -23,6 +24,8 @@ export interface IssuerParts {
   /** Present if `key` is a device's. */
   readonly device?: Grant;
   readonly lookup: PaymentLookup;
+  /** A wallet's grants compete for one number, so each call waits for the earlier ones. */
+  lastCall: Promise<void>;
 }
 
 /** The terms that a caller chooses. The zone's list supplies the number and the times. */
@@ -31,28 +34,52 @@ export interface GrantDraft extends Pick<GrantTerms, 'kind' | 'grantee' | 'recip
 }
 
 /** Logs a grant, or finds that of an earlier call. Returns the zone's verified proof. */
-export async function issueGrant(
+export function issueGrant(
   parts: IssuerParts,
   draft: GrantDraft,
   signal: AbortSignal,
 ): Promise<GrantEvidence> {
-  const { network, channel, key, device } = parts;
-  if (!device) await claimPayingChannel(parts, signal);
-  for (;;) {
-    const list = await channel.listGrants({ signal });
-    const terms = chooseTerms(list, createTerms(parts, draft, list));
-    const grant = { terms, signature: await key.sign(encodeMessage(Tag.GRANT, GrantTerms, terms)) };
-    const grants = { grant, ...(device && { device }) };
-    try {
-      const request = { channel: channel.address, path: '/v1/grants', order: GrantChain.toJson(grants) };
-      const evidence = { ...(await postOrder(network, request, GrantEvidence, signal)), grants };
-      await verifyWhenConfirmed(() => network.answerVerifier.verifyGrant(evidence), signal);
-      return evidence;
-    } catch (error) {
-      // Another grant took the number, which may be that of an earlier call.
+  const turn = parts.lastCall;
+  const result = waitUnlessAborted(turn, signal).then(() => logDraft(parts, draft, signal));
+  parts.lastCall = Promise.allSettled([turn, result]).then(() => undefined);
+  return result;
+}
+
+async function logDraft(parts: IssuerParts, draft: GrantDraft, signal: AbortSignal): Promise<GrantEvidence> {
+  if (!parts.device) await claimPayingChannel(parts, signal);
+  const readTerms = async () => {
+    const list = await parts.channel.listGrants({ signal });
+    return chooseTerms(list, createTerms(parts, draft, list));
+  };
+  const tryLogGrant = (terms: GrantTerms) =>
+    logGrant(parts, terms, signal).catch((error: unknown) => {
       if (!hasErrorCode(error, 'grant_ended')) throw error;
-    }
+      return undefined;
+    });
+  const terms = await readTerms();
+  let evidence = await tryLogGrant(terms);
+  if (!evidence) {
+    // An earlier call's grant may have the number. No signature covers `grant_ended`, so a call that signed
+    // another number could have any count of grants logged.
+    const listed = await readTerms();
+    if (listed.number === terms.number) evidence = await tryLogGrant(listed);
   }
+  if (!evidence)
+    throw new NereidError(`grant number ${terms.number} is used by another order; repeat the call`);
+  return evidence;
+}
+
+async function logGrant(
+  { network, channel, key, device }: IssuerParts,
+  terms: GrantTerms,
+  signal: AbortSignal,
+): Promise<GrantEvidence> {
+  const grant = { terms, signature: await key.sign(encodeMessage(Tag.GRANT, GrantTerms, terms)) };
+  const grants = { grant, ...(device && { device }) };
+  const request = { channel: channel.address, path: '/v1/grants', order: GrantChain.toJson(grants) };
+  const evidence = { ...(await postOrder(network, request, GrantEvidence, signal)), grants };
+  await verifyWhenConfirmed(() => network.answerVerifier.verifyGrant(evidence), signal);
+  return evidence;
 }
 
 function createTerms(
@@ -61,7 +88,6 @@ function createTerms(
   { nextNumber, zoneTime }: GrantList,
 ): GrantTerms {
   const startsAt = zoneTime > ZONE_TIME_LEAD_MILLIS ? zoneTime - ZONE_TIME_LEAD_MILLIS : 0n;
-  const isTooLong = draft.kind === 'hold' && zoneTime + lifetimeMillis > startsAt + MAX_HOLD_MILLIS;
   return {
     ...draft,
     networkId: network.verifier.networkId,
@@ -70,8 +96,22 @@ function createTerms(
     ...(device && { deviceId: computeGrantId(device.terms) }),
     deadline: zoneTime + LOG_WINDOW_MILLIS,
     startsAt,
-    expiresAt: isTooLong ? startsAt + MAX_HOLD_MILLIS : zoneTime + lifetimeMillis,
+    expiresAt: computeExpiry({ ...draft, lifetimeMillis }, startsAt, zoneTime),
   };
+}
+
+/** `startsAt` precedes `zoneTime`, which must not add a period to the lifetime. */
+function computeExpiry(
+  { kind, limits: { periodMillis }, lifetimeMillis }: GrantDraft,
+  startsAt: bigint,
+  zoneTime: bigint,
+): bigint {
+  const expiresAt = zoneTime + lifetimeMillis;
+  if (kind === 'hold' && expiresAt > startsAt + MAX_HOLD_MILLIS) return startsAt + MAX_HOLD_MILLIS;
+  if (periodMillis === 0n) return expiresAt;
+  const computePeriodStart = (time: bigint) => time - ((time - startsAt) % periodMillis);
+  const lastStart = computePeriodStart(expiresAt);
+  return lastStart - computePeriodStart(zoneTime) >= lifetimeMillis ? lastStart - 1n : expiresAt;
 }
 
 /** A second grant would double the limits, so a repeat returns the first. */

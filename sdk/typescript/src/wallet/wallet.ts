@@ -143,7 +143,7 @@ export class Wallet extends Channel {
       grants: device && { grant: device.grant },
     });
     this.#exit = new ChannelExit(parts);
-    this.#issuer = { ...parts, device: device?.grant, lookup: this.#lookup };
+    this.#issuer = { ...parts, device: device?.grant, lookup: this.#lookup, lastCall: Promise.resolve() };
     this.payee = new Payee({ ...parts, runCall: (options, run) => this.runCall(options, run) });
   }
 

@@ -4,6 +4,7 @@ import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, test } from 'node:test';
 import {
+  type Fetch,
   GrantEvidence,
   MemoryStore,
   ReferenceConflictError,
@@ -150,6 +151,42 @@ test("this SDK and the CLI use each other's grants and split invoices", async ()
   assert.equal((await shop.getInvoiceState(invoice)).status, 'paid');
   assert.deepEqual((await shopper.listGrants()).grants, []);
   assert.deepEqual(await Promise.all([shopper.getBalance(), shop.getBalance()]), [3800n, 250n]);
+});
+
+test('false grant_ended errors of a gateway do not multiply a hold', async () => {
+  const { shop, hold } = await createParties(1n);
+  const forgeErrors: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!url.endsWith('/v1/grants') || !response.ok) return response;
+    const grant = GrantEvidence.fromJson(JSON.parse(await response.text()) as never);
+    await shop.payee.capture({ grant, amount: 100n, reference: `part-${grant.grants.grant.terms.number}` });
+    // The zone has ended the captured hold, so it answers this repeat with grant_ended.
+    return fetch(url, init);
+  };
+  const shopper = await openWallet(cluster, { balance: 500n, fetch: forgeErrors });
+
+  const error = await shopper.placeHold({ ...hold, amount: 100n }).catch(String);
+
+  assert.equal(await shop.getBalance(), 100n);
+  assert.match(error as string, /grant number 1/);
+});
+
+test('concurrent grants get consecutive numbers, and a lifetime of 12 periods has no 13th', async () => {
+  const { shopper, mandate } = await createParties(1n);
+
+  const results = await Promise.all(
+    ['a', 'b', 'c', 'b'].map((label) =>
+      shopper.createMandate({ ...mandate, label, expiresInMillis: 12 * HOUR_MILLIS }),
+    ),
+  );
+
+  const terms = results.map(({ grants }) => grants.grant.terms);
+  assert.deepEqual(
+    terms.map(({ number }) => number),
+    [1n, 2n, 3n, 2n],
+  );
+  for (const { startsAt, expiresAt } of terms)
+    assert.equal(Number(expiresAt - startsAt), 12 * HOUR_MILLIS - 1);
 });
 
 test('an expired hold captures nothing and releases its money', async () => {

@@ -75,6 +75,7 @@ public final class AsyncWallet implements AutoCloseable {
   private final PaymentFinder finder;
   private final CreditFetcher creditFetcher;
   private final Payee payee;
+  private CompletableFuture<?> lastGrantCall = CompletableFuture.completedFuture(null);
 
   /**
    * Opens or creates the store in {@code directory}, which nothing else may have open. It sends
@@ -264,8 +265,7 @@ public final class AsyncWallet implements AutoCloseable {
   public CompletableFuture<DeviceAuthorization> addDevice(
       PublicKey device, DeviceOptions options, Duration timeout) {
     requireDeviceKey(device);
-    return new GrantIssuer(context, options.toDraft(device), createDeadline(timeout))
-        .issueGrant()
+    return issueGrant(options.toDraft(device), timeout)
         .thenApply(evidence -> DeviceAuthorization.create(evidence.grants().grant(), owner.key()));
   }
 
@@ -544,7 +544,14 @@ public final class AsyncWallet implements AutoCloseable {
 
   private CompletableFuture<GrantEvidence> issuePayeeGrant(GrantDraft draft, Duration timeout) {
     requireValidRecipient(Objects.requireNonNull(draft.recipient()));
-    return new GrantIssuer(context, draft, createDeadline(timeout)).issueGrant();
+    return issueGrant(draft, timeout);
+  }
+
+  private CompletableFuture<GrantEvidence> issueGrant(GrantDraft draft, Duration timeout) {
+    CompletableFuture<GrantEvidence> result =
+        new GrantIssuer(context, draft, createDeadline(timeout)).issueGrant(lastGrantCall);
+    lastGrantCall = CompletableFuture.allOf(lastGrantCall, result).exceptionally(unused -> null);
+    return result.copy();
   }
 
   private void requireValidRecipient(Address recipient) {

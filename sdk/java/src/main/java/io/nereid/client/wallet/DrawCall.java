@@ -61,16 +61,18 @@ final class DrawCall {
 
   /** Draws the payment once {@code turn} has completed. */
   CompletableFuture<PaymentResult> drawPayment(CompletableFuture<?> turn) {
-    CompletableFuture<?> start =
-        turn.isDone() ? turn : Futures.limitWait(wallet.getLoop(), turn, deadline.getRemaining());
-    return start
+    return waitForTurn(turn)
         .thenCompose(unused -> Futures.repeatUntilPresent(wallet.getLoop(), this::attemptDraw))
         .exceptionally(this::describeFailure);
   }
 
-  /** Reports the payment, whatever its amount. It signs and submits no transfer. */
-  CompletableFuture<PaymentLookup> findPayment() {
-    return prepareDraw()
+  /**
+   * Reports the payment, whatever its amount, after the calls of {@code turn}, which may still draw
+   * it. It signs and submits no transfer.
+   */
+  CompletableFuture<PaymentLookup> findPayment(CompletableFuture<?> turn) {
+    return waitForTurn(turn)
+        .thenCompose(unused -> prepareDraw())
         .thenApply(
             answer -> {
               if (answer.orElse(null) instanceof PreparedDraw.Paid paid) {
@@ -85,6 +87,12 @@ final class DrawCall {
               requireTransient(failure);
               return PaymentLookup.ofUnknown(Futures.describeFailure(failure));
             });
+  }
+
+  private CompletableFuture<?> waitForTurn(CompletableFuture<?> turn) {
+    return turn.isDone()
+        ? turn
+        : Futures.limitWait(wallet.getLoop(), turn, deadline.getRemaining());
   }
 
   /** Returns no answer if the grant has ended without paying the reference. */

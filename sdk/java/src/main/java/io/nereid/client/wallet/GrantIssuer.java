@@ -20,11 +20,23 @@ import org.jspecify.annotations.Nullable;
 record GrantIssuer(WalletContext wallet, GrantDraft draft, Deadline deadline) {
   private static final long LOG_WINDOW_MILLIS = 300_000;
 
-  CompletableFuture<GrantEvidence> issueGrant() {
-    CompletableFuture<?> claim =
-        wallet.signer().isDevice() ? CompletableFuture.completedFuture(null) : claimPayingChannel();
-    return claim.thenCompose(
-        unused -> Futures.repeatUntilPresent(wallet.getLoop(), this::attemptGrant));
+  /** Starts once {@code turn} has completed, since a wallet's grants compete for one number. */
+  CompletableFuture<GrantEvidence> issueGrant(CompletableFuture<?> turn) {
+    return Futures.limitWait(wallet.getLoop(), turn, deadline.getRemaining())
+        .thenCompose(
+            unused ->
+                wallet.signer().isDevice()
+                    ? CompletableFuture.completedFuture(null)
+                    : claimPayingChannel())
+        .thenCompose(unused -> readTerms())
+        .thenCompose(
+            terms ->
+                logGrant(terms)
+                    .thenCompose(
+                        evidence ->
+                            evidence
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> logListedGrant(terms.number()))));
   }
 
   /**
@@ -67,20 +79,42 @@ record GrantIssuer(WalletContext wallet, GrantDraft draft, Deadline deadline) {
     }
   }
 
-  /** Returns no grant if another one took the number, which may be that of an earlier call. */
-  private CompletableFuture<Optional<GrantEvidence>> attemptGrant() {
+  /**
+   * Returns the grant of an earlier call that has taken {@code number}. No signature covers {@code
+   * grant_ended}, so a call that signed another number could have any count of grants logged.
+   */
+  private CompletableFuture<GrantEvidence> logListedGrant(long number) {
+    return readTerms()
+        .thenCompose(
+            terms ->
+                terms.number() == number
+                    ? logGrant(terms)
+                    : CompletableFuture.completedFuture(Optional.empty()))
+        .thenApply(
+            evidence ->
+                evidence.orElseThrow(
+                    () ->
+                        new ApiException(
+                            ErrorCode.ORDER_REJECTED,
+                            "grant number "
+                                + number
+                                + " is used by another order; repeat the call")));
+  }
+
+  private CompletableFuture<Grant.Terms> readTerms() {
     return wallet
         .refresher()
         .getZoneReader()
         .listGrants(deadline.getRemaining())
-        .thenCompose(
-            list -> {
-              Grant grant = chooseTerms(list).sign(wallet.signer().key());
-              return Futures.emptyOn(
-                  ErrorCode.GRANT_ENDED,
-                  new GrantClient(wallet.network())
-                      .logGrant(new GrantChain(grant, findDevice()), deadline.getRemaining()));
-            });
+        .thenApply(this::chooseTerms);
+  }
+
+  /** Returns no evidence if the number of {@code terms} is used. */
+  private CompletableFuture<Optional<GrantEvidence>> logGrant(Grant.Terms terms) {
+    GrantChain grants = new GrantChain(terms.sign(wallet.signer().key()), findDevice());
+    return Futures.emptyOn(
+        ErrorCode.GRANT_ENDED,
+        new GrantClient(wallet.network()).logGrant(grants, deadline.getRemaining()));
   }
 
   private @Nullable Grant findDevice() {
@@ -113,7 +147,6 @@ record GrantIssuer(WalletContext wallet, GrantDraft draft, Deadline deadline) {
 
   private Grant.Terms createTerms(GrantList list) {
     long startsAt = Math.max(0, list.zoneTime() - ChannelView.MAX_TIME_LEAD_MILLIS);
-    long expiresAt = list.zoneTime() + draft.lifetime().toMillis();
     Grant device = findDevice();
     return new Grant.Terms(
         wallet.network().getNetworkId(),
@@ -125,10 +158,20 @@ record GrantIssuer(WalletContext wallet, GrantDraft draft, Deadline deadline) {
         device == null ? null : device.terms().computeId(),
         list.zoneTime() + LOG_WINDOW_MILLIS,
         startsAt,
-        draft.kind() == Grant.Kind.HOLD
-            ? Math.min(expiresAt, startsAt + Grant.MAX_HOLD_MILLIS)
-            : expiresAt,
+        computeExpiry(startsAt, list.zoneTime()),
         draft.limits(),
         draft.label());
+  }
+
+  /** {@code startsAt} precedes {@code zoneTime}, which must not add a period to the lifetime. */
+  private long computeExpiry(long startsAt, long zoneTime) {
+    long lifetimeMillis = draft.lifetime().toMillis();
+    long expiresAt = zoneTime + lifetimeMillis;
+    if (draft.kind() == Grant.Kind.HOLD) {
+      return Math.min(expiresAt, startsAt + Grant.MAX_HOLD_MILLIS);
+    }
+    long firstStart = draft.limits().computePeriodStart(startsAt, zoneTime);
+    long lastStart = draft.limits().computePeriodStart(startsAt, expiresAt);
+    return lastStart - firstStart >= lifetimeMillis ? lastStart - 1 : expiresAt;
   }
 }

@@ -98,7 +98,8 @@ public final class Payee {
   /** Returns what became of a charge or a capture, also after the grant's end. It draws nothing. */
   public CompletableFuture<PaymentLookup> getCharge(
       GrantChain grants, String reference, Duration timeout) {
-    return createCall(grants, 1, reference, timeout).findPayment();
+    return createCall(grants, 1, reference, timeout)
+        .findPayment(queue.waitForCalls(grants.terms().channel()));
   }
 
   /** Completes once the mandate can never pay again. */

@@ -113,6 +113,15 @@ class MandateTest extends DrawFixture {
   }
 
   @Test
+  void lookupCoversTheChargesThatAreInProgress() {
+    var unused = getPayee().charge(mandate, 1, "a", TIMEOUT);
+    CompletableFuture<PaymentResult> queued = getPayee().charge(mandate, 1, "b", TIMEOUT);
+    PaymentLookup lookup = shop.join(getPayee().getCharge(mandate, "b", TIMEOUT));
+
+    assertThat(List.of(lookup.status(), shop.join(queued).status())).containsOnly(Status.FINAL);
+  }
+
+  @Test
   void drawSurvivesALeaderChange() {
     Draw draw = signDraw(mandate, 5, "a");
     simulation.getHost(cluster.waitForLeader(0)).crash();
