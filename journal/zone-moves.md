@@ -25,7 +25,7 @@ The zone is listed in its target from the first, so a new group is an ordinary o
 One 4-CPU share of a busy machine ran the whole cluster and its load. Each figure is one run.
 
 **A zone of 250,000 channels** (`dev --zones 4 --servers 3`, `bench --cluster` with a million shoppers at 2,000 batched payments a second for 100 s, load average 39 to 47).
-All 199,387 payments were final. The slowest took 212 ms, and the slowest of an undisturbed 2 s about 35 ms.
+All 199,387 payments were final. The slowest took 212 ms, and the slowest of each 2 s without a move 21 to 65 ms.
 
 | Move | Command | Chunks in the log | Last block to leading |
 | --- | --- | --- | --- |
@@ -50,6 +50,9 @@ The first moves of a run are the slowest: the JVMs still compile, and payments t
 - **A halt.** The source read a key file three times, and the command deleted it in between. It is now read once.
 - **A moved zone had no continuity.** Its replicas compared the leader's digest with one that also covered the move's record. With one watchtower lost and one restarted, no new leader signed.
   The first 100 simulated seeds passed, and 2 of the next 300 showed it.
+
+Each of these changes fails a case of `ZoneMoveTest`: no last block; finishing before its release; a moved key that starts from a cut; and that continuity bug.
+Removing the target's repeated release notice fails none, although one case drops the source's notices. It was kept, since the watchtowers' other way to learn of that release was not traced.
 
 ## What remains
 

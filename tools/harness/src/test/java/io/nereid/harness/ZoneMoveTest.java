@@ -194,6 +194,27 @@ class ZoneMoveTest {
                     && (notice instanceof ReleaseTopics.Released
                         || notice instanceof ReleaseTopics.Probe));
 
+    runUntilPhase("handed_over");
+    simulation.runUntil(() -> hasPhase("adopted"), Duration.ofMillis(100));
+    finishMove();
+
+    assertPays(ZONE, 2);
+  }
+
+  @Test
+  void sourceKeepsTheStateUntilItsLastBlockIsReleased() {
+    startMove(2);
+    runUntilPhase("handing_over");
+    simulation
+        .getNetwork()
+        .dropMessages(
+            message ->
+                message.topicId() == ReleaseTopics.BLOCKS.id() && message.source().zone() == ZONE);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(listPhases()).containsOnly("handing_over", "copying");
+
+    source.forEach(Host::restart);
+    simulation.getNetwork().heal();
     finishMove();
 
     assertPays(ZONE, 2);

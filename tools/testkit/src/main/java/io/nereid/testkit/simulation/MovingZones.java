@@ -29,7 +29,7 @@ final class MovingZones {
   MovingZones(RunContext context) {
     this.context = context;
     moves = context.cluster().enableMoves();
-    if (getTopology().listGroups().size() == 1 || context.getRandom().nextBoolean()) {
+    if (getTopology().listGroups().size() == 1 || context.getSimulation().getSeed() % 2 != 0) {
       int zone = context.drawElement(listMovableZones());
       stagedZone = zone;
       moves.stageGroup(zone);

@@ -121,12 +121,13 @@ public final class SimulationRun {
     return run.runPhases(run::injectRandomFaults);
   }
 
-  /** Like {@link #runSeed}, with a scenario in which zones move. */
+  /** Like {@link #runSeed}, with a scenario in which zones move. An even seed has two groups. */
   static RunResult runMoves(long seed, Consumer<String> trace) {
     Function<RandomGenerator, Scenario> source =
         random ->
             Stream.generate(() -> Scenario.draw(random))
                 .filter(MovingZones::isPossible)
+                .filter(it -> seed % 2 != 0 || it.cluster().zoneCount() > it.cluster().groupSize())
                 .findFirst()
                 .orElseThrow();
     SimulationRun run = new SimulationRun(seed, source, true, trace);
