@@ -22,7 +22,9 @@ import io.nereid.protocol.grant.Limits;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a zone answers to a payee that sends what no SDK would. */
 class HostilePayeeTest extends DrawFixture {
@@ -48,6 +50,22 @@ class HostilePayeeTest extends DrawFixture {
       assertThat(readError(post("/v1/draws", forged)).code()).isEqualTo(ErrorCode.MALFORMED);
     }
     assertThat(alice.getBalance()).isEqualTo(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bug-draws-delay-payer.md", withExceptions = AssertionError.class)
+  void continuousCapturesDoNotBlockThePayersOwnPayments() {
+    GrantChain hold = placeHold(alice, 500, LIFETIME, "ride");
+    for (int i = 0; i < 500; i++) {
+      var unused = getPayee().capture(hold, 1, "part-" + i, TestWallet.TIMEOUT);
+    }
+
+    for (int i = 0; i < 2; i++) {
+      simulation.runFor(Duration.ofMillis(300));
+      CompletableFuture<PaymentResult> payment = alice.startPayment(shop, 5, "tea-" + i);
+      simulation.runFor(Duration.ofMillis(1_500));
+      assertThat(payment).isDone();
+    }
   }
 
   @Test

@@ -7,18 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
-import io.nereid.protocol.api.WatchtowerStatus;
-import io.nereid.protocol.core.Hash;
-import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.KeyRegistry;
-import io.nereid.protocol.ledger.OperatorOrder;
-import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -225,33 +219,8 @@ class PaymentTest {
   @Test
   void followsZoneToItsNextKeyGeneration() {
     alice.pay(shop, 1, "generation 0");
-    SigningKey nextKey = SigningKey.generate(simulation.getRandom());
-    cluster.installZoneKey(1, 1, nextKey);
     long height = alice.join(alice.getNetwork().getLedger().getHead(TIMEOUT)).getHeight();
-    Hash networkId = alice.getNetwork().getNetworkId();
-    cluster.submitClaim(
-        new OperatorOrder(networkId, 1, new OperatorOrder.RetireKey(0))
-            .sign(cluster.getOperatorKey()));
-    simulation.runFor(Duration.ofSeconds(2));
-    WatchtowerStatus.Zone cut =
-        cluster.getTopology().getWatchtowers(1).stream()
-            .flatMap(
-                node ->
-                    cluster
-                        .fetch(node, HttpRequest.ofGet("/v1/status"))
-                        .decodeJson(WatchtowerStatus.class)
-                        .zones()
-                        .stream())
-            .filter(stored -> stored.zone() == 1)
-            .max(Comparator.comparingLong(WatchtowerStatus.Zone::storedHeight))
-            .orElseThrow();
-    cluster.submitClaim(
-        new OperatorOrder(
-                networkId,
-                1,
-                new OperatorOrder.RegisterKey(
-                    1, nextKey.getPublicKey(), cut.storedHeight(), cut.storedHash()))
-            .sign(cluster.getOperatorKey()));
+    ZoneKeys.replaceKey(cluster, 1);
     PaymentResult result =
         cluster.pollUntil(
             "a payment to the rebuilt zone",
