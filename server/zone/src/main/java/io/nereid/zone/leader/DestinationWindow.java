@@ -24,8 +24,14 @@ final class DestinationWindow {
   private static final long PROBE_PERIOD_MILLIS = 4_000;
   private static final long PROBE_MILLIS = 250;
 
-  /** A probe holds payments back, and a shorter wait has not raised the lowest latency yet. */
-  private static final long MIN_PROBED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+  /**
+   * Waits that last this long are an overload, which is probed and held at 1.5 times the lowest
+   * latency. After a shorter stall, either would only delay the recovery.
+   */
+  private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Each sender's share adds to the latency too. The rest of it still lets the window grow. */
+  private static final int OVERLOAD_DEDUCTION = FairQueue.RECIPIENT_SHARE * 3 / 4;
 
   private final DelayLimit limit;
 
@@ -83,11 +89,15 @@ final class DestinationWindow {
     if (!isCongested(nowNanos)) {
       return Integer.MAX_VALUE;
     }
-    boolean isProbing =
-        nowNanos - lastWaitNanos < RECOVERY_NANOS
-            && lastWaitNanos - firstWaitNanos >= MIN_PROBED_WAIT_NANOS
-            && timeMillis % PROBE_PERIOD_MILLIS < PROBE_MILLIS;
-    return isProbing ? 0 : limit.estimateCompletions(targetNanos);
+    if (nowNanos - lastWaitNanos >= RECOVERY_NANOS
+        || lastWaitNanos - firstWaitNanos < MIN_OVERLOAD_NANOS) {
+      return limit.estimateCompletions(targetNanos);
+    }
+    if (timeMillis % PROBE_PERIOD_MILLIS < PROBE_MILLIS) {
+      return 0;
+    }
+    long size = limit.estimateCompletions(Math.max(MIN_TARGET_NANOS, targetNanos * 3 / 4));
+    return Math.max(0, size - OVERLOAD_DEDUCTION);
   }
 
   DelayLimit getLimit() {
