@@ -25,6 +25,20 @@ Every queue's limit is now one exponentially decayed count of its completions. I
 `DestinationWindowTest` runs the window against a model of a zone, with a latency of 10 ms and 10,000 payments a second. Offered three times that for two minutes, the latency stays under 35 ms, and the goodput above 95%.
 After the latency rises from 5 to 70 ms for good, the full rate is back within 12 s.
 
+## A stall and an overload
+
+Any wait used to make the next probe close the window, so one stall of 200 ms could hold a busy merchant back for 250 ms more. Probes now start once the waits have lasted a second.
+
+From then on the window is also smaller: 1.5 times the lowest latency instead of twice, less 24 of the recipient's 32 payments. In `hot-zone`, the four senders' shares alone were 17 ms of the zone's work.
+
+| `hot-zone` with its defaults, on 32 cores | Neighbors' p50, ms | Their p99, ms | Final a second |
+| --- | --- | --- | --- |
+| Before the smaller window; one run, on a busier host | 58 | 150 | 7,500 |
+| With it | 23; 26; 24 | 70; 67; 57 | 9,365; 10,895; 9,965 |
+
+The two parts were not measured alone. **It may have a cost.** In one of three runs of `--pattern all`, the host withheld CPU time and the usual latency tripled. The seconds in which one merchant received 20,000 payments then had a p99 of up to 1.9 s.
+The window is the likely cause, since the lowest latency lags such a change by 5 s.
+
 ## What stays
 
 The shares of the net debit cap, the channel limit and the refusal table are caps on money and state, and are unchanged. So is the delayed `overloaded`, which [overload](overload.md) needed.

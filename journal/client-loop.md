@@ -113,6 +113,28 @@ Without them, one of the last three runs missed it too, with 4.6 s. The log of o
 
 A lookup is exempt from both bounds, so a channel with a thousand payments of one reference could evade them.
 
+## Priorities and smaller changes
+
+The question for separate machines: do thread priorities, or fewer wake-ups, shorten a payment on 4 cores? One run at a third of full size switched the setting every 2 s. Each cell has the three servers' medians of seven slots.
+
+| Setting | Mean from arrival to receipt, ms | Process, cores |
+| --- | --- | --- |
+| As released | 27.2; 30.4; 26.0 | 1.29; 1.60; 1.16 |
+| Time slices of 0.3 ms for loops and syncs, through `sched_setattr` | 26.2; 29.2; 23.9 | 1.37; 1.54; 1.18 |
+| Nice 10 for the collector, tokens and the followers' hashing | 25.1; 30.4; 26.7 | 1.27; 1.56; 1.28 |
+| Followers apply their entries every 40 ms | 25.0; 28.1; 24.9 | 1.28; 1.52; 1.17 |
+| A worker from 12 signatures, instead of 32 | 25.4; 30.8; 23.8 | 1.36; 1.63; 1.22 |
+| All signatures on the loop | 28.5; 30.0; 26.4 | 1.21; 1.52; 1.15 |
+| A round every 5 ms | 25.8; 29.4; 25.2 | 1.33; 1.74; 1.30 |
+
+None is adopted, since the differences are about as large as the noise. The followers' delay saved 1 to 2% of the CPU time in a further run on one machine.
+Zone servers took 439 µs a payment over the whole run, and wallets saw a p50 of 41 and a p99 of 85 ms.
+
+**Where a release goes.** In the third full-size run of de0f602c its mean was 8.5 ms. The watchtowers took a mean of 4.9 ms from a block's arrival to its sync, against 1.7 for a replica's log, and a round trip took 2.2 ms.
+Their median was below 2.5 ms, so the excess over a commit is mostly their tail. Where that mean was 1.9 ms, a release took 6.4 ms and a commit 6.1.
+
+A model-labelled review of the hand-offs between the two loops, by reading, found no race, stale read or early answer.
+
 ## What stands in the way
 
 | Target | Now | Why |
@@ -121,4 +143,4 @@ A lookup is exempt from both bounds, so a channel with a thousand payments of on
 | 280 µs a payment | 400 to 590 | Of 1.6 cores at full size: the leader's loop 0.45, the client loop 0.28, hashing and signatures 0.36, two following loops 0.18, syncs 0.15, the collector 0.08. Each payment is executed and hashed three times, and a block holds 3 to 6 payments |
 | Fewer bytes a payment | 4.3 to 4.5 KB from the process, and 5.7 at the disk | By calculation about 0.8 KB of each of the three log copies are signatures and hashes, which compress no further. Only logging less, as [cursors](shorter-path.md#cursors-instead-of-countersignatures) do, would help |
 | No safepoint over 2 ms | 6 of 205 on quiet hosts, and 23 of 144 on a server that lost cores | Probably the wait for a thread whose virtual CPU is not running |
-| One zone at 100,000 a second | Its loop takes 23 µs a payment, so about 42,000 by extrapolation from 17,000 | Execution is 25% of the loop, admission 21% and outcomes 10%. Moving row hashes, proofs and stateless checks to other threads would gain a fifth. Beyond that, execution must be parallel |
+| One zone at 100,000 a second | About 60,000 | See [one zone](one-zone.md#what-stands-in-the-way) |

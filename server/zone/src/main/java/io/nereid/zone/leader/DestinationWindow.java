@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * How many payments beyond their recipients' shares one leader may have in flight to one zone. It
- * is unlimited until the latency doubles, and then holds the latency there. See
+ * is unlimited until the latency doubles, and then holds the latency at or below that. See
  * journal/admission.md.
  */
 final class DestinationWindow {
