@@ -189,6 +189,7 @@ public final class SimulatedCluster {
   private final Map<NodeId, GroupNode> groupNodes = new HashMap<>();
   private final Map<NodeId, LedgerNode> ledgerNodes = new HashMap<>();
   private BiConsumer<NodeId, LedgerHead> ledgerHeadListener = (_, _) -> {};
+  private boolean hasSignedSeal;
   private final Set<NodeId> upgradedNodes = new HashSet<>();
 
   /** By zone and generation. Keys are configuration, so they survive the loss of a disk. */
@@ -330,8 +331,17 @@ public final class SimulatedCluster {
     LedgerNode ledger =
         LedgerNode.start(
             env, genesis, installed, ledgerKey, getFallbackWindow(node), LEDGER_OPTIONS);
-    ledger.addHeadListener(head -> ledgerHeadListener.accept(node, head));
+    ledger.addHeadListener(
+        head -> {
+          hasSignedSeal |= IntStream.range(0, head.getZoneCount()).anyMatch(head::isSealed);
+          ledgerHeadListener.accept(node, head);
+        });
     ledgerNodes.put(node, ledger);
+  }
+
+  /** Returns whether any copy of the ledger has signed a head in which a zone is sealed. */
+  public boolean hasSignedSeal() {
+    return hasSignedSeal;
   }
 
   /** Passes to {@code listener} each head that any copy of the ledger has signed and stored. */

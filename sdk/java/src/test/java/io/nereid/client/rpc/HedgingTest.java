@@ -82,6 +82,16 @@ class HedgingTest {
   }
 
   @Test
+  void waitsForAnAnswerWithinTheHedgeDelayWithoutAReportOfProgress() {
+    reportsProgress = false;
+    loop.schedule(Duration.ofMillis(20), () -> connectedUrls.add(requestedUrls.getFirst()));
+    fetch(1_300);
+    fetch(1_300);
+
+    assertThat(requestedUrls).containsExactly(requestedUrls.get(0), requestedUrls.get(0));
+  }
+
+  @Test
   void waitsASecondForTheHandshakeOfAGatewayThatAcceptedTheConnection() {
     acceptsConnections = true;
     fetch(950);

@@ -86,7 +86,7 @@ class RetryingCallTest {
 
     List<Long> waits = measureWaitMillis(listener -> listener.onFailure(reset));
 
-    assertThat(waits).hasSizeBetween(4, 8);
+    assertThat(waits).hasSizeBetween(4, 6);
     assertThat(waits.get(0)).isBetween(500L, 1_000L);
     assertThat(waits.get(1)).isBetween(2_000L, 4_000L);
     assertThat(waits.subList(2, waits.size()))

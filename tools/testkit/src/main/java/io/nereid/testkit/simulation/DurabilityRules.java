@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Checks the rules that order a block's disk writes before its effects. */
 final class DurabilityRules {
@@ -23,6 +24,7 @@ final class DurabilityRules {
   private final Map<Hash, SignedHeader> sentHeaders = new HashMap<>();
   private final Map<Long, LedgerHead> ledgerHeads = new HashMap<>();
   private final Set<Hash> releasedHashes = new HashSet<>();
+  private final Map<Integer, Set<Integer>> groupsByZone = new HashMap<>();
 
   DurabilityRules(RunContext context) {
     this.context = context;
@@ -55,13 +57,14 @@ final class DurabilityRules {
   void checkSignedBlock(SignedBlock block) {
     BlockHeader header = block.header();
     sentHeaders.put(header.computeHash(), block.signedHeader());
-
+    // The source of a move may still send a block after the move has ended.
+    Set<Integer> groups = groupsByZone.computeIfAbsent(header.zone(), _ -> new TreeSet<>());
+    groups.addAll(context.cluster().getTopology().listServingGroups(header.zone()));
     for (Entry entry : block.entries()) {
       if (entry instanceof Entry.Debit debit) {
-        // The zone may have moved, or be moving.
         int copyCount =
-            context.cluster().getTopology().listGroups().stream()
-                .map(group -> context.cluster().listReplicas(group.getFirst()))
+            groups.stream()
+                .map(context.cluster()::listReplicas)
                 .mapToInt(
                     replicas -> syncedWrites.countCopies(replicas, debit.transfer().signature()))
                 .max()

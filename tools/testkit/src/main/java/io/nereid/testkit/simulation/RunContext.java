@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /** What the parts of one run share. One thread owns it. */
 record RunContext(
@@ -113,14 +112,8 @@ record RunContext(
   /** An API error is allowed during a fault; any other failure of a client's call is a bug. */
   void requireApiError(String call, Throwable failure) {
     if (!(failure instanceof ApiException
-        || (failure instanceof ZoneSealedException && mayHaveSeal()))) {
+        || (failure instanceof ZoneSealedException && cluster.hasSignedSeal()))) {
       reportViolation("P4", "ClientCall", call + " failed with " + failure);
     }
-  }
-
-  private boolean mayHaveSeal() {
-    return !cluster.listLedgerHosts().stream().allMatch(Host::isRunning)
-        || IntStream.range(0, getZoneCount())
-            .anyMatch(zone -> isGaugeSet(getLedgerHost(), "nereid_ledger_zone_sealed", zone));
   }
 }
