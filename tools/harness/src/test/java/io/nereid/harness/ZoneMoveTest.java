@@ -280,6 +280,23 @@ class ZoneMoveTest {
     assertPays(ZONE, 2);
   }
 
+  /** Only the source's journals have the blocks, and the target's answer under the same names. */
+  @ParameterizedTest
+  @ValueSource(strings = {"copying", "handing_over", "handed_over", "adopted"})
+  void finishesAfterAllWatchtowersReturnFromBackups(String phase) {
+    List<Payer> payers = startPayers();
+    List<Host> watchtowers = cluster.listWatchtowers(ZONE);
+    List<DiskImage> backups = copyDisks(watchtowers);
+    simulation.runFor(Duration.ofSeconds(3));
+    startMove(2);
+    runUntilPhase(phase);
+
+    restoreDisks(watchtowers, backups);
+
+    finishMove();
+    stopPayers(payers, TIMEOUT);
+  }
+
   @Test
   void deposedLeaderOfTheSourceAnswersNoRead() {
     Host deposed = simulation.getHost(cluster.waitForLeader(0));

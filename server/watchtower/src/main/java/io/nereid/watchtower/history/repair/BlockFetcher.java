@@ -83,6 +83,17 @@ public final class BlockFetcher {
     }
   }
 
+  /** Both groups answer for a moving zone, and the one without the blocks is the faster. */
+  private int countReceivers(NodeId source) {
+    return source.role() == NodeId.Role.ZONE
+        ? context
+            .getNetwork()
+            .getTopology(context.topology())
+            .listServingGroups(source.zone())
+            .size()
+        : 1;
+  }
+
   private void raiseTimeout() {
     timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
   }
@@ -94,6 +105,7 @@ public final class BlockFetcher {
     private final Consumer<List<DecodedBlock>> callback;
     private final long startNanos = loop.nanoTime();
     private int attemptCount;
+    private int awaitedAnswerCount;
     private Cancellable timer = () -> {};
 
     Fetch(Request request, List<NodeId> sources, Consumer<List<DecodedBlock>> callback) {
@@ -108,7 +120,9 @@ public final class BlockFetcher {
         fetches.remove(request.requestId());
         callback.accept(List.of());
       } else {
-        context.getNetwork().send(sources.get(attemptCount++), BlockTopics.REQUESTS, request);
+        NodeId source = sources.get(attemptCount++);
+        awaitedAnswerCount = countReceivers(source);
+        context.getNetwork().send(source, BlockTopics.REQUESTS, request);
         timer = loop.schedule(Duration.ofNanos(timeoutNanos), this::askNextSource);
       }
     }
@@ -173,7 +187,7 @@ public final class BlockFetcher {
         fetches.remove(request.requestId());
         lastSources.put(request.zone(), source);
         callback.accept(blocks);
-      } else if (source.equals(sources.get(attemptCount - 1))) {
+      } else if (source.equals(sources.get(attemptCount - 1)) && --awaitedAnswerCount == 0) {
         askNextSource();
       }
     }
