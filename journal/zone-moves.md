@@ -54,9 +54,18 @@ The first moves of a run are the slowest: the JVMs still compile, and payments t
 Each of these changes fails a case of `ZoneMoveTest`: no last block; finishing before its release; a moved key that starts from a cut; and that continuity bug.
 Removing the target's repeated release notice fails none, although one case drops the source's notices. It was kept, since the watchtowers' other way to learn of that release was not traced.
 
+A model-labelled review ran 93 further simulated cases, which all passed. 80 combined a phase, a victim and a fault (an empty or old disk, a pause, a partition, a power loss of whole groups),
+and moved the zone back at once. The others stopped the ledger or replaced a key in mid-move. It found three faults:
+
+- **Three restored watchtowers never recovered during a move**, in any phase. They ask both groups' journals under one name, and the target's empty answer ended each fetch before the source's arrived. A fetch now awaits both.
+- **A zone could move into a log that was about to be dropped.** After `rebuild --no-wait` of the target, its hosts run the old log until they get the new key, so a key that was staged earlier passed every check.
+  The zone then needed a rebuild. The command now compares the log generation again before it signs.
+- **`rebuild --server` omitted a leaving or staged zone**, whose key that server holds. A stolen key stayed registered.
+
 ## What remains
 
 - A group is named after its first zone: its certificates, log and messages carry that name. So that zone cannot leave, and no group can be removed. `rebalance` moves the other zones away from a hot first one.
 - A watchtower that restarts between the two groups' blocks, while another is down, stalls the zone until that one returns. The target cannot be called continuous before its first batch: three restored disks would adopt the zone again.
 - The target's journals take up to 1 GiB of backfill in all. Beyond that, the blocks before a move are only on the watchtowers, so all three must not return from backups that precede it.
 - The key reaches the target's hosts as a copied file.
+- Nothing excludes a move from a running key change. If it is announced while a command starts a new log for its target, the zone stops until its own key is replaced. This was found by reading.

@@ -1,7 +1,9 @@
 package io.nereid.cli;
 
 import io.nereid.client.Connection;
+import io.nereid.cluster.deploy.Deployment;
 import io.nereid.cluster.operator.KeyReplacement;
+import io.nereid.cluster.operator.ZoneMover;
 import io.nereid.cluster.operator.ZoneOperator.KeyChange;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
@@ -55,14 +57,15 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
         description = "All unsealed zones of this server, for example server-3.")
     @Nullable String server;
 
-    List<Integer> listZones(Topology topology) {
+    List<Integer> listZones(Topology topology, Deployment deployment) {
       if (server == null) {
         return zones;
       } else if (!topology.listServers().contains(server)) {
         throw new CommandException(
             "--server is '" + server + "', expected one of " + topology.listServers());
       }
-      return topology.listHostedNodes(server).stream().map(NodeId::zone).sorted().toList();
+      return KeyReplacement.listServerZones(
+          topology, ZoneMover.findUnfinished(deployment).orElse(null), server);
     }
   }
 
@@ -98,7 +101,7 @@ abstract class ReplaceKeyCommand implements Callable<Integer> {
       KeyReplacement.Request request =
           new KeyReplacement.Request(
               getChange(),
-              selection.listZones(connection.getNetwork().getTopology()),
+              selection.listZones(connection.getNetwork().getTopology(), options.getDeployment()),
               lostWatchtower == null ? null : NodeId.parse(lostWatchtower),
               timeout);
       KeyReplacement replacement =

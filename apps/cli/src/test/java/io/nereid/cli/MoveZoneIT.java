@@ -1,11 +1,14 @@
 package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.operator.MovePlan;
+import io.nereid.cluster.operator.ZoneMover;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -104,6 +107,37 @@ class MoveZoneIT {
     assertNetworkPays();
   }
 
+  /** The target's hosts run their old log until they get the new key, and then drop its zones. */
+  @Test
+  void movesIntoTheNewLogOfATargetThatIsRebuiltMeanwhile() throws IOException {
+    startCluster();
+    ZoneMover.Listener listener =
+        new ZoneMover.Listener() {
+          private boolean isRebuilt;
+
+          @Override
+          public void onProgress(String text) {}
+
+          @Override
+          public void onStep(ZoneMover.Step step) {
+            if (step == ZoneMover.Step.STAGED) {
+              assertThatNoException().isThrownBy(MoveZoneIT.this::copyDirectories);
+              if (!isRebuilt) {
+                isRebuilt = true;
+                runOperator(0, "rebuild", "--zone=2", "--no-wait");
+              }
+            }
+          }
+        };
+    try (ZoneMover mover = new ZoneMover(deployment, Duration.ofMinutes(2), listener)) {
+      mover.moveZone(MovePlan.toGroup(deployment.readNetwork().topology(), 3, 2));
+    }
+    copyDirectories();
+
+    assertThat(deployment.readNetwork().topology().getGroup(2)).containsExactly(2, 3);
+    assertNetworkPays();
+  }
+
   private void startCluster() throws IOException {
     cluster =
         LocalCluster.start(
@@ -126,7 +160,7 @@ class MoveZoneIT {
             .asString();
   }
 
-  /** Copies the files that the servers lack, and {@code server.json}. */
+  /** Copies the files that the servers lack, changed keys and {@code server.json}. */
   private void copyDirectories() throws IOException {
     copyFiles(deployment.path().resolve("nodes"), cluster.getDeployment().path().resolve("nodes"));
   }
@@ -176,7 +210,10 @@ class MoveZoneIT {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.filter(Files::isRegularFile).toList()) {
         Path copy = target.resolve(source.relativize(path));
-        if (Files.notExists(copy) || path.endsWith("server.json")) {
+        if (Files.notExists(copy)
+            || path.endsWith("server.json")
+            || (path.getFileName().toString().startsWith("signing-")
+                && Files.mismatch(path, copy) >= 0)) {
           SecretFiles.createDirectories(copy.getParent());
           SecretFiles.write(copy, Files.readAllBytes(path));
         }

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -108,6 +110,22 @@ public final class KeyReplacement {
                                 zone,
                                 text -> progress.accept("Zone " + zone + ": " + text))))
                 .toList();
+  }
+
+  /** Returns the zones whose keys {@code server} holds, with one that is moving to or from it. */
+  public static List<Integer> listServerZones(
+      Topology topology, @Nullable MovePlan unfinishedMove, String server) {
+    Set<Integer> zones = new TreeSet<>();
+    for (Topology.Node replica : topology.getProcess(server)) {
+      zones.addAll(topology.listServedZones(replica.name().zone()));
+    }
+    // The target has the key before the topology names the move.
+    if (unfinishedMove != null
+        && (zones.contains(unfinishedMove.targetGroup())
+            || unfinishedMove.listServers().contains(server))) {
+      zones.add(unfinishedMove.zone());
+    }
+    return List.copyOf(zones);
   }
 
   /** Checks every precondition without writing a key, and describes the change. */

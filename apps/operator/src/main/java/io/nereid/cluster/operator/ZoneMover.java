@@ -84,7 +84,7 @@ public final class ZoneMover implements AutoCloseable {
     return findUnfinished(deployment);
   }
 
-  static Optional<MovePlan> findUnfinished(Deployment deployment) {
+  public static Optional<MovePlan> findUnfinished(Deployment deployment) {
     Topology topology = deployment.readNetwork().topology();
     ZoneMove move = topology.move();
     if (move == null) {
@@ -223,12 +223,12 @@ public final class ZoneMover implements AutoCloseable {
     return counts;
   }
 
-  /** Signs nothing if the zone's key has changed meanwhile. */
+  /** Signs nothing if the zone's key, or the target's log, has changed meanwhile. */
   private void announceMove(MovePlan plan) {
     LedgerHead head = requireHead();
     int generation = head.getZone(plan.zone()).getGeneration();
     SigningKey key = readKey(plan, head);
-    int logGeneration = plan.addedReplicas().isEmpty() ? readLogGeneration(plan, head) : 0;
+    int logGeneration = readLogGeneration(plan, head);
     runExclusively(
         () -> {
           requireOnlyMove(plan);
@@ -250,7 +250,10 @@ public final class ZoneMover implements AutoCloseable {
           requireOnlyMove(plan);
           if (record.findUnfinished().isEmpty()) {
             throw new ClusterException("the move of " + plan.describe() + " was cancelled");
-          } else if (requireHead().getZone(plan.zone()).getGeneration() == generation) {
+          }
+          LedgerHead current = requireHead();
+          if (current.getZone(plan.zone()).getGeneration() == generation
+              && readLogGeneration(plan, current) == logGeneration) {
             files.signTopology(planTopology(plan, generation));
           }
         });
@@ -325,6 +328,9 @@ public final class ZoneMover implements AutoCloseable {
 
   /** The keys of the target's zones name its log. */
   private int readLogGeneration(MovePlan plan, LedgerHead head) {
+    if (!plan.addedReplicas().isEmpty()) {
+      return 0;
+    }
     return getTopology().getGroup(plan.targetGroup()).stream()
         .filter(zone -> !head.isSealed(zone))
         .mapToInt(zone -> readRegisteredKey(zone, head).logGeneration())
