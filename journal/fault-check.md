@@ -57,7 +57,33 @@ Each run had 4 cores of a shared 32-core machine, for the cluster and the client
 - **The first `halt` run failed.** The injector stopped the thread at an arbitrary instruction, and the watchtower's log suggests that its acceptor stopped too, as it would behind a safepoint or a lock. No thread dump confirms that.
   The injector now stops a thread only inside `epoll_wait`, and the same seed halted after 90 s. So the detector cannot end a stall of the whole JVM, and some stalls of the runs before that change may have been such pauses.
 
+## With copies of the ledger and moves
+
+Another model, which wrote none of the servers, repeated the check after the new start rules, the ledger's three copies, the state cache and zone moves. It is model-run too. Every cluster now has three copies, which share the faults of `sites` and `disks`.
+
+| New schedule | Faults |
+| --- | --- |
+| `moves` | One `operator move-zone --to-group` after another, every second with a kill, a pause or a partition. Reads also go to the zone's earlier replicas |
+| `leaders` | A zone's leader and the ledger's leader are killed, paused or isolated within 1 s of each other |
+| `site_crash` | A site is killed. 5 s later a server and a copy of the ledger in other sites restart with the current, an old or an empty disk, and must become ready without that site |
+
+| Commit | Schedule, seed | Faults | Records | Final payments | Heads read | Stream elements | Audits | Exits paid exactly | Unresolved, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 58ceabe5 | `moves`, 1 | 4, and 8 moves | 59,442 | 17,468 | 9,916 | 10,603 | 405 | 29 of 29 | 0.6 | None |
+| 58ceabe5 | `leaders`, 1 | 10 | 51,828 | 17,950 | 9,531 | 11,294 | 442 | 33 of 33 | 0.9 | None |
+| 58ceabe5 | `site_crash`, 1 | 4 | 68,196 | 17,213 | 9,570 | 10,786 | 456 | 36 of 36 | 2.2 | None |
+| 58ceabe5 | `disks`, 1 | 20 | 55,750 | 17,448 | 9,654 | 10,208 | 438 | 42 of 42 | 1.9 | None |
+| 58ceabe5 | `sites`, 1 | 7 | 53,688 | 17,727 | 9,272 | 12,111 | 454 | 34 of 34 | 2.3 | None |
+| 58ceabe5 | `destroy`, 1 | 2 | 8,637 | 1,285 | 1,534 | 1,145 | 216 | 72 of 72 | 3.1 | None |
+| 58ceabe5 | `site_crash`, 7 | 5 | 57,203 | 15,683 | 8,316 | 11,024 | 450 | 39 of 39 | 3.2 | None |
+
+- **These runs say little about timing.** Other work shared the 4 cores, and a fault or its recovery covered 59 to 95% of each 120 s load. A site needed up to 58 s to become ready again. In the run that was examined, a process took up to 41 s to open its ports; the cause was not established.
+- **In `site_crash`, payments resumed before the site returned,** with each kind of disk. The zones stalled for 9 to 22 s, which includes the start of the crashed server.
+- **One of the 60 mutations was at first undetected.** It had removed the last of a lookup's 32 matches, which leaves a [valid page](../docs/reads.md#lookups). But the checker had also ignored every lookup of 16 or more matches.
+  It now requires a prefix of the matches there, and the mutation takes a short page. All 60 are detected, as is a gap in that long page, and every record above passes the stricter check.
+- `overlapping`, `partitions`, `stalls`, `stalled_destroy`, `seal` and `halt` were not repeated.
+
 ## Not checked
 
-Latency, throughput and overload; full blocks; TLS and HTTP/2 to clients; delegates; home zones and the SDKs; key changes and rebuilds; the fallback; clock faults and damaged files; faults longer than 30 s other than `seal` and `halt`.
+Latency, throughput and overload; full blocks; TLS and HTTP/2 to clients; delegates, grants and splits; credit frames; moves to a new group; home zones and the SDKs; key changes and rebuilds; the fallback; clock faults and damaged files; faults longer than 30 s other than `seal` and `halt`.
 A fault excuses every timing check while it lasts.
