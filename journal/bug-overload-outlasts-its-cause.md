@@ -39,3 +39,6 @@ moment, and the slowest payment took 118 ms instead of about 35. No collection r
 | `slow-server --servers 3 --zones 4 --rate 300` | The client loop | Passed, with a p99 of at most 22 ms |
 
 While 16 cold JVMs share two CPUs, `overload`'s first half minute can complete under 200 payments a second, where 38d83f2c completed 1,600. The watchtowers' history loops, which then ran at a lower priority, left connections unanswered.
+
+**With 1f1fa533**, `overload --zones 2 --seconds 10` on 16 CPUs of a moderately busy machine **failed**: a goodput of 48% of 17,397 a second, and 69% with backpressure. It recovered in 45 s. Two replicas took 1,144 and 1,158 MiB,
+probably since the heap target now [follows the allocation rate](one-zone.md). One audit also failed with a refused connection, as in an earlier run. No watchtower logged an error or an exit, so that is unexplained.

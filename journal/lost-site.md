@@ -62,4 +62,8 @@ The rate was two thirds of the peak, because eleven gateway machines cannot carr
 The longest stall of any zone was 788 ms, within the bound of 1 s. Of 1.8 million payments 1,836 expired unpaid, and every receipt and balance was right.
 
 **The p99 bound is missed by a factor of 100.** The slowest 1% of the payers waited 12.8 s for their connection, and under 0.2 s in the zones. So the limit is at the edge: the remaining gateways took 1,800 visits a second each, near their usual peak,
-beside the reconnecting streams and repeated connections. No machine was sampled during the fault, so that cause is inferred. A stream also notices a silent gateway only after 42 s, which is longer than the fault lasted.
+beside the reconnecting streams and repeated connections. No machine was sampled during the fault, so that cause is inferred. A stream also noticed a silent gateway only after 42 s, which is longer than the fault lasted.
+
+**At the peak**, with c67d5d4a, the site of the ledger's leader was cut off for 30 s. The ledger had a new leader after 3.2 s. The longest stall of a zone was 3.2 s too, which misses the bound, and 29,573 of 3.0 million payments expired. Every balance was right.
+The others completed 20,000 to 30,000 a second. This time the machines were sampled: the remaining gateways had 0.6 idle cores, and up to 4.7 threads waited for a core on a zone server. After the return, the median stayed at 0.6 to 1.6 s for 25 s, which is worse than during the loss.
+So these 34 machines are too few for the peak on two sites, and a returning site's catch-up has no budget that protects the payments.

@@ -167,3 +167,64 @@ b3603db9 had completed 83 to 93% on another day's machine, against 71 to 76% for
 ## After the changes to admission, streams and history
 
 The questions for separate machines: does the tail at full size go once gateways stop refusing work that they can do, and merchants get binary frames? Which machine limits a lost site, a launch, twice the peak and batching clients?
+
+### Commit 1008810f
+
+The machines are as above, and zone 0 has a group of its own. The reference ran on them afterwards: a p50 of 36 to 50 ms, and a p99 of 235, 137, 124, 138 and 122 ms, whose median is **137 ms**. One of its 20 generator reports was unreadable.
+These are the noisiest hosts of a three-run table here. Every payment became final, and every receipt and balance was right.
+
+| Run | p50; p99; p99.9, ms | Hot merchant's p50; p99 | CPU of gateways; zones; watchtowers, µs | Generator, µs | Zones'; watchtowers' KB | Stolen from the median server, cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| **The limit** | 18 | | 245 in all | | | |
+| 1, on a new network | 59; 168; 256 | 66; 188 | 727; 422; 290 | 1,524 | 5.5; 6.5 | 0.16 |
+| 2 | 94; 409; 1,107 | 95; 403 | 755; 419; 296 | 1,604 | 5.8; 6.2 | 0.67 |
+| 3 | 81; 278; 678 | 97; 414 | 725; 414; 315 | 1,554 | 5.6; 6.4 | 0.26 |
+
+The p99 is 1.2, 3.0 and 2.0 times the reference's, where de0f602c's was 7 times or more. **CPU a payment did not fall**, except that the watchtowers' now grows more slowly. The gateways' is scaled from 28, 30 and 31 of 32 processes.
+In run 2 one zone stalled for 4.0 s, which was not traced, and the slowest payment of each run took 9 to 16 s. Leaders handed over for slowness three times. The rest describes run 3, the middle one.
+
+| Stage of the payer's wait, ms | Limit | p50 | p99 | Mean | Mean of the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| The generator's lateness | 0 | 0.2 | 17 | 1.1 | 9 |
+| A connection that was not ready | 0 | 0 | 4 | 0.6 | 38 |
+| Between wallet and gateway | 2.3 | 7.5 | 53 | 10.6 | 24 |
+| The gateway, and its round trip to the leader | 2.3 | 9.6 | 50 | 12.2 | 36 |
+| Waiting for a round | 0 | 5.0 | 22 | 5.6 | 14 |
+| Verify | 0 | 1.3 | 23 | 2.9 | 14 |
+| Commit | 2.8 | 6.1 | 37 | 8.3 | 25 |
+| Release | 2.8 | 9.2 | 46 | 11.9 | 29 |
+| The recipient's zone, and the link | 7.9 | 27.5 | 154 | 31.7 | **137** |
+| Signing and the receipt's verification | 0.1 | 0.4 | 12 | 1.0 | 5 |
+
+| The median machine, cores | Product | Tunnel and kernel | Other tenants (worst machine) | Idle | Threads waiting for a core (worst) | Disk busy | Packets a second | Round trip, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Zone server | 1.39 | 0.96 | 0.26 (1.31) | 1.39 | 1.07 (**3.93**) | 18% | 10,400 | 2.6 |
+| Watchtower | 1.01 | 0.22 | 0.49 (1.45) | 2.28 | 0.34 (1.08) | 22% | 2,300 | 2.3 |
+| Gateway | 1.38 | 1.30 | 0.30 (1.21) | 1.02 | 1.16 (1.25) | | 36,900 | 4.1 |
+| Generator, 6 cores | 1.23 | 0.89 | 0.86 (3.37) | 3.02 | 0.18 (2.11) | | 15,700 | 2.7 |
+
+The tunnel's column is what the other medians leave. Of 1,745 safepoints on servers and watchtowers, 103 took over 2 ms, and the longest 45 ms.
+
+**Why the last were last.** No stage stands out any more at the median: each takes 2 to 4 times its limit. The slowest 1% wait for the recipient's zone, probably on the server that has lost the most to other tenants.
+A leader's loop is 45 to 60% busy at 3,300 payments a second, so a host that takes a third of the machine saturates it.
+
+| Change | Its own effect |
+| --- | --- |
+| [Admission without a pacer](gateway-overload.md#admission-by-iterations-and-by-the-peers-load), with [fewer hedges](slow-gateways.md#hedging-only-without-a-sign-of-life); not timed apart | The slowest 1% wait 8 to 144 ms for a connection, against 981. History's p99 fell from 28 s to under 0.3 s, and nothing expires |
+| [Credits as binary frames](hot-merchant.md#the-merchants-stream) | No gain at a third of this size. Here the hot merchant is at most 18 ms behind its payers at the median, against 50 to 130, which the gateways' change may explain as well |
+| [A cache of states](history-pages.md) | Watchtowers' CPU rose by 25 µs over three runs, against 107. They write 1 KB more |
+| [Work off the leader's loop](one-zone.md) | None in this job |
+| A group for the hot zone | Without it, c67d5d4a had a p50 and p99 of 51 and 994 ms on a new network, and 57 and 235 later. Its hot merchant's median was 1.7 to 2.3 times the overall one, against 1.0 to 1.2 here. The hosts differed |
+| Nice -10 for the loops, or only the leader's | None that is clear. In nine alternating periods of one run, a second's median p99 was 279, 174 and 153 ms without; 259, 141 and 160 for all loops; and 160, 148 and 157 for the leader's |
+
+The scheduler's own settings cannot be read on these machines, so its search for an idle core was not examined.
+
+### Other loads
+
+| Load, one run each | Result | What stands in the way |
+| --- | --- | --- |
+| Batching, 100,000 a second (58ceabe5) | All final; a p50 of 77 and a p99 of 478 ms; 150 µs of zone servers | |
+| Batching, 250,000 a second | About 140,000 became final in the last two seconds before my script stopped the servers by mistake, so no balance was read | The servers had 0.5 idle cores. The target needs 75 µs a payment |
+| An hour of 30,000 a second on one triple, archiving to five machines | **Stopped after 10 minutes**, since the disks would have filled. The logs had grown by 18.8 GB, and 3.2 to 4.3 GB were trimmed, in about half of that time | Two threads archive, and each waits for its uploads and their checks in turn. Three triples would each have a third of the load, which was not run |
+| 60,000 wallet payments a second | Not run | Two thirds of the servers were overloaded by 30,000 when [a site was lost](lost-site.md#on-separate-machines) |
+| TigerBeetle 6f8e6b5, three replicas, 215,000 Zipf accounts | 200,000, 158,000 and 110,000 a second in batches of 8,189; 43,000 in batches of 300, with a p99 of 101 ms | It is closed loop, and ran on three of the batching run's servers just afterwards |
