@@ -211,7 +211,7 @@ A leader's loop is 45 to 60% busy at 3,300 payments a second, so a host that tak
 | Change | Its own effect |
 | --- | --- |
 | [Admission without a pacer](gateway-overload.md#admission-by-iterations-and-by-the-peers-load), with [fewer hedges](slow-gateways.md#hedging-only-without-a-sign-of-life); not timed apart | The slowest 1% wait 8 to 144 ms for a connection, against 981. History's p99 fell from 28 s to under 0.3 s, and nothing expires |
-| [Credits as binary frames](hot-merchant.md#the-merchants-stream) | No gain at a third of this size. Here the hot merchant is at most 18 ms behind its payers at the median, against 50 to 130, which the gateways' change may explain as well |
+| [Credits as binary frames](hot-merchant.md#the-merchants-stream) | No gain at a third of this size. Here the hot merchant is at most 9 ms behind its payers at the median, against 50 to 130, which the gateways' change may explain as well |
 | [A cache of states](history-pages.md) | Watchtowers' CPU rose by 25 µs over three runs, against 107. They write 1 KB more |
 | [Work off the leader's loop](one-zone.md) | None in this job |
 | A group for the hot zone | Without it, c67d5d4a had a p50 and p99 of 51 and 994 ms on a new network, and 57 and 235 later. Its hot merchant's median was 1.7 to 2.3 times the overall one, against 1.0 to 1.2 here. The hosts differed |
