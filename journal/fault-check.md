@@ -77,8 +77,9 @@ Another model, which wrote none of the servers, repeated the check after the new
 | 58ceabe5 | `destroy`, 1 | 2 | 8,637 | 1,285 | 1,534 | 1,145 | 216 | 72 of 72 | 3.1 | None |
 | 58ceabe5 | `site_crash`, 7 | 5 | 57,203 | 15,683 | 8,316 | 11,024 | 450 | 39 of 39 | 3.2 | None |
 | 8f40b7da | `moves`, 2 | 1, and 1 move | 47,870 | 16,062 | 8,814 | 10,331 | 448 | 33 of 33 | 1.8 | A refused move; see below |
+| 8f40b7da | `moves`, 2 | 1, and 3 moves | 57,685 | 15,720 | 9,562 | 10,826 | 443 | 29 of 29 | 2.7 | None |
 
-- **These runs say little about timing.** Other work shared the 4 cores, and a fault or its recovery covered 59 to 95% of each 120 s load. A site needed up to 58 s to become ready again. In the run that was examined, a process took up to 41 s to open its ports; the cause was not established.
+- **These runs say little about timing.** Other work shared the 4 cores, and a fault or its recovery covered 59 to 95% of each 120 s load at 58ceabe5. A site needed up to 58 s to become ready again. In the run that was examined, a process took up to 41 s to open its ports; the cause was not established.
 - **In `site_crash`, payments resumed before the site returned,** with each kind of disk. The zones stalled for 9 to 22 s, which includes the start of the crashed server.
 - **One of the 60 mutations was at first undetected.** It had removed the last of a lookup's 32 matches, which leaves a [valid page](../docs/reads.md#lookups). But the checker had also ignored every lookup of 16 or more matches.
   It now requires a prefix of the matches there, and the mutation takes a short page. All 60 are detected, as is a gap in that long page, and every record above passes the stricter check.
