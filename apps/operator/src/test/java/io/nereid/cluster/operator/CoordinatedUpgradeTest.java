@@ -130,8 +130,12 @@ class CoordinatedUpgradeTest {
             .findFirst()
             .orElseThrow()
             .getProcessName();
+    // The earlier release lacks this route.
+    boolean isNotFound = request.path().equals("/v1/routes");
     ObjectNode body =
-        (ObjectNode) recorded.get("responses").get(baseUrl + request.path()).deepCopy();
+        isNotFound
+            ? Json.MAPPER.createObjectNode()
+            : (ObjectNode) recorded.get("responses").get(baseUrl + request.path()).deepCopy();
     if (upgraded.contains(process) && body.has("peer_versions")) {
       body.putPOJO("peer_versions", VersionRange.SUPPORTED);
     }
@@ -142,7 +146,7 @@ class CoordinatedUpgradeTest {
               if (stopped.contains(process)) {
                 listener.onFailure(new IOException("Connection refused"));
               } else {
-                listener.onHeaders(200, Map.of());
+                listener.onHeaders(isNotFound ? 404 : 200, Map.of());
                 listener.onData(Json.encode(body));
                 listener.onEnd();
               }
