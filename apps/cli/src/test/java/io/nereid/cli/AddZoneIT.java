@@ -66,7 +66,7 @@ class AddZoneIT {
           .filter(node -> node.role() != NodeId.Role.GATEWAY)
           .forEach(cluster::restart);
       cluster.waitUntilReady();
-      assertThat(runOperator(1, register).toString())
+      assertThat(readRefusalOfReadyNodes(cluster, register))
           .contains("because gateway-0 has not restarted with the new client.json\"");
       cluster.restart(NodeId.ofGateway(0));
       cluster.waitUntilReady();
@@ -95,6 +95,16 @@ class AddZoneIT {
       assertThat(ClientConfig.load(directory.resolve("alice")))
           .isEqualTo(cluster.getClientConfig());
     }
+  }
+
+  /** A new group may hand over to its preferred leader, and is not ready meanwhile. */
+  private String readRefusalOfReadyNodes(LocalCluster cluster, String[] command) {
+    String refusal = runOperator(1, command).toString();
+    for (int attempt = 1; attempt < 3 && refusal.contains("is not ready"); attempt++) {
+      cluster.waitUntilReady();
+      refusal = runOperator(1, command).toString();
+    }
+    return refusal;
   }
 
   private void assertIgnoresUnregisteredZone(String treasury) {
