@@ -53,7 +53,7 @@ On separate machines, one run then switched the threads' scheduling every 1.3 s,
 So history delays a release by about 0.2 ms, which only `SCHED_IDLE` removes. At full size that time followed the host's stolen time instead: 1.6 to 3.7 ms with up to 0.15 cores stolen, and 17 to 20 ms with over 1.3.
 
 **A lower priority is harmful on a saturated machine, and was removed.** History must do its share for every block, so starving it only builds a backlog of 32 MiB, which it then indexes in one task without polling its sockets.
-In `chaos overload` it left connections and audits unanswered for 30 s, and a watchtower with 100 MB of live data took 1.8 GiB. With equal priority [the scenario passed](bug-overload-outlasts-its-cause.md).
+In `chaos overload` it left connections and audits unanswered for 30 s, and a watchtower with 100 MB of live data took 1.8 GiB. With equal priority [the scenario passed](bugs/bug-overload-outlasts-its-cause.md).
 
 ## CPU for each payment
 

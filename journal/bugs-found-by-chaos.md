@@ -35,7 +35,7 @@ JVMs and the clients on 4 CPUs. A leader's event loop got 10 to 30% of a CPU, an
 3. The fixed 4 ms of input per iteration was about 15% of such a loop.
 
 A payment still waits one round of all connections with input. Serving the newest first would reorder a gateway's pipelined batches, and was not
-tried. Closing all the connections at once stalled the leader for up to 1.5 s in several runs, which cost an election. [That is fixed](bug-closed-connections-stall-leader.md).
+tried. Closing all the connections at once stalled the leader for up to 1.5 s in several runs, which cost an election. [That is fixed](bugs/bug-closed-connections-stall-leader.md).
 
 ## One fast clock made every generated payment expire (fixed in the client)
 

@@ -52,5 +52,5 @@ with 995,000 channels peaked at 711 MiB resident. The latency and throughput of 
 - Dust still fills a zone, and new customers of that zone then need a deposit or a higher limit. Only a fee or an identity could prevent that.
   A [reserve](fairness.md#dust) has since been added for other senders.
 - A zone must consume every ledger event, so a deposit or an exit opens a channel at any count. The ledger's 100 claims a second bound the rate,
-  not the total. A public chain would charge for them. The ledger has since got [a limit for deposits](bug-dust-deposits.md).
+  not the total. A public chain would charge for them. The ledger has since got [a limit for deposits](bugs/bug-dust-deposits.md).
 - The refusal tells a funded sender that an address has no channel.

@@ -44,7 +44,7 @@ Both took about 2,420 µs a payment. The figures in docs/performance.md follow a
 
 New files are the ledger's `transfers/` and page file, and a replica's `key-registry`. Replicas of different groups now exchange heartbeats.
 
-The zones' rules have version 3, for a [collision-resistant digest](bug-state-digest-forgeable.md). The audit proof's version is unchanged.
+The zones' rules have version 3, for a [collision-resistant digest](bugs/bug-state-digest-forgeable.md). The audit proof's version is unchanged.
 
 ## Availability
 

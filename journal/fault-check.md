@@ -31,7 +31,7 @@ To show that the checks can fail, 60 mutations each corrupt one record in one wa
 | `disks` | A server, a watchtower or both return with an old or empty disk during a partition |
 | `stalls` | The thread of history's loop is stopped in one to three watchtowers, beside another fault. From seed 2 on, it is sometimes the acceptor's |
 | `seal`, `destroy`, `stalled_destroy` | A triple of servers is cut off until a seal; destroyed; or destroyed while history is stopped. Its channels exit |
-| `halt` | History is stopped for good, and the watchtower must [halt](bug-stale-history-view.md#a-second-review) |
+| `halt` | History is stopped for good, and the watchtower must [halt](bugs/bug-stale-history-view.md#a-second-review) |
 
 ## Results
 
@@ -53,7 +53,7 @@ Each run had 4 cores of a shared 32-core machine, for the cluster and the client
 | 2ed59757 | `stalls`, 3 | 24 | 47,045 | 15,292 | 8,246 | 9,517 | 458 | 35 of 35 | 1.9 | None |
 | 2ed59757 | `partitions`, 1 | 21 | 54,849 | 17,446 | 9,655 | 11,919 | 445 | 40 of 40 | 4.5 | None |
 
-- **`incoming-debits` omitted signed transfers** in every run before [its fix](bug-stale-history-view.md#a-second-review), and in none after it.
+- **`incoming-debits` omitted signed transfers** in every run before [its fix](bugs/bug-stale-history-view.md#a-second-review), and in none after it.
 - **The first `halt` run failed.** The injector stopped the thread at an arbitrary instruction, and the watchtower's log suggests that its acceptor stopped too, as it would behind a safepoint or a lock. No thread dump confirms that.
   The injector now stops a thread only inside `epoll_wait`, and the same seed halted after 90 s. So the detector cannot end a stall of the whole JVM, and some stalls of the runs before that change may have been such pauses.
 

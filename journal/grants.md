@@ -21,7 +21,7 @@ ledger's exit rules do not change. The options were compared by reasoning, not b
 | Decision | Reason | Rejected |
 | --- | --- | --- |
 | The enabling order and the service keys are in the signed topology | It already spreads without a restart and cannot be rolled back. Only a leader's admission reads it, so replay is unaffected | A genesis field, which changes the network id's format; a ledger claim, which changes the ledger's rules |
-| One order revokes a key's payments and its reads, and its answer is a proof | [A gateway could fake the answer, or hide a grant from the list](bug-revocation-has-no-proof.md) | Revoking a device by its grant's id |
+| One order revokes a key's payments and its reads, and its answer is a proof | [A gateway could fake the answer, or hide a grant from the list](bugs/bug-revocation-has-no-proof.md) | Revoking a device by its grant's id |
 | An order that ends a live grant or replaces a policy is verified before it reaches the leader, and has its own queue | Any key could fill the revocations' queue with orders that change nothing, and those also took every slot of a round from grants and freezes | A queue for each channel: keys are free |
 | Only the owner voids a grant number | The zone cannot know whose grant it is, so a thief could void the owner's next device | |
 | A zone refuses a grant to a revoked key | That key can never read again, and may be on the stolen device | |

@@ -1,8 +1,8 @@
 # A key has a home zone
 
 **Problem.** With 48 zones, a new wallet's first payment made 103 requests and a deposit 112, and any zone that was lost with its watchtowers
-[stopped every new wallet](bug-new-key-waits-for-every-zone.md). A key could pay from any zone, so a store had to ask all of them whether a copy had.
-Each earlier attempt to skip a zone [paid a reference twice](bug-old-store-pays-again.md), since no mark exists that every copy leaves.
+[stopped every new wallet](bugs/bug-new-key-waits-for-every-zone.md). A key could pay from any zone, so a store had to ask all of them whether a copy had.
+Each earlier attempt to skip a zone [paid a reference twice](bugs/bug-old-store-pays-again.md), since no mark exists that every copy leaves.
 
 **Choice.** Put the mark in the key. The secret is a hash of a seed and a zone, so a copy that does not know the home zone has another key.
 
@@ -58,7 +58,7 @@ Such a call can pay nothing, so only its wording waits. Each remedy needs a reco
 | Record | Why not |
 | --- | --- |
 | None: report `abandoned` without the search | A wrong answer if the moved copy has paid the reference |
-| A flag at home | It stops real payments while the old zone is down, [which was a bug](bug-exited-zone-outage-stops-moved-key.md) |
+| A flag at home | It stops real payments while the old zone is down, [which was a bug](bugs/bug-exited-zone-outage-stops-moved-key.md) |
 | An order on the ledger that names the new zone | Sound, and not built. It needs a new claim and its table, and a move would wait for a ledger block |
 
 **Launch day.** The question was whether 2,000 first payments a second, and a float that sends 5,000, raise anyone's p99. That needs more generators than one machine has. One run of 40 s had 16 zones on 3 servers, 3 watchtowers and 5 gateway

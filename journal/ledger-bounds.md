@@ -43,4 +43,4 @@ Two stalls came from loops whose length a client chose. This list is from a mode
 | Debits above the books, and undelivered ones | Ordinary objects, one for each transfer that a sealed zone signed beyond a peer's or its own books. They need the zone's signature, and deliveries remove them |
 | Waiting payouts, and votes | One for each exit or withdrawal, and three for each exit |
 | A sealed zone's last blocks | 192 MiB for each zone, on disk |
-| Accounts, orders, channels, exits, debits and receipts | **Not bounded.** They are packed (receipts: new), and grow by at most a block's claims. See [the heap](bug-ledger-heap-grows.md) |
+| Accounts, orders, channels, exits, debits and receipts | **Not bounded.** They are packed (receipts: new), and grow by at most a block's claims. See [the heap](bugs/bug-ledger-heap-grows.md) |

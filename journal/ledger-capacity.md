@@ -46,7 +46,7 @@ The hash index now grows by a third instead of doubling. The bitmap of unpaid ex
 A deposit became slower, 7.7 µs against 2.9 in one pair of small runs on a loaded machine, and a withdrawal 16 against 10. Snapshots are therefore about five times as frequent for a large state,
 which keeps the replay short. [The ledger's page](../docs/ledger.md#capacity) has the full-size run.
 
-If 400,000 merchants withdrew daily, they would add 750 MiB a year, so the tables later [moved to disk](bug-ledger-heap-grows.md).
+If 400,000 merchants withdrew daily, they would add 750 MiB a year, so the tables later [moved to disk](bugs/bug-ledger-heap-grows.md).
 
 ## Files
 

@@ -61,7 +61,7 @@ All three runs used 50 ms blocks, so each delay below costs 40 times as many blo
 | Each attestation of 1,024 exits scanned the table and fetched a page of exits. The last payout came 1,204 blocks after the windows' end | One scan serves 32 claims | 125 blocks. The second run also had a higher scheduling priority, so it does not isolate the gain |
 
 Wrong guess: the 250 ms slices were expected to let the pending transfers be delivered within the scenarios' 120 s too. They were not, since each takes
-several reads and a page ends after 100 ms. That was [fixed later](bug-slow-history-delays-challenges.md). The scenario leaves challenges almost
+several reads and a page ends after 100 ms. That was [fixed later](bugs/bug-slow-history-delays-challenges.md). The scenario leaves challenges almost
 idle, one watchtower filing 18, so there the attestations alone correct the exits.
 
 A live zone paid 250,000 exactly in `exit-flood`, and corrected each within 60 blocks. That was before the scenario cut the replicas off from the ledger.

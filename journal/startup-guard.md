@@ -88,7 +88,7 @@ the last sender after 200 ms. If that peer then crashes, the next start still wa
 
 ## A crash while another replica is down
 
-A record in tmpfs let such a replica join beside one peer. It lost commits, and [was reverted](bug-restart-record-loses-commits.md).
+A record in tmpfs let such a replica join beside one peer. It lost commits, and [was reverted](bugs/bug-restart-record-loses-commits.md).
 
 ## Exclude, then restart
 

@@ -20,9 +20,9 @@ their bytes cannot change. Execution rules had no version, so no fix could chang
 
 ## Limits
 
-- The sum detects faults, and a generalized birthday attack forges it. [A lattice hash has replaced it](bug-state-digest-forgeable.md).
+- The sum detects faults, and a generalized birthday attack forges it. [A lattice hash has replaced it](bugs/bug-state-digest-forgeable.md).
 - A state of the first release has no signed digest, so its first leader replays the watchtowers' blocks from 1. That outage grows with history.
-- Two wrong clocks in one zone still moved its time, until [the ledger's clock became a fourth](bug-two-wrong-clocks-move-block-time.md).
+- Two wrong clocks in one zone still moved its time, until [the ledger's clock became a fourth](bugs/bug-two-wrong-clocks-move-block-time.md).
 - The cost of the row hashes was not measured.
 
 ## Wrong guesses

@@ -1,7 +1,7 @@
 # One queue for all tests
 
 **Problem.** `.ci/run` took 39 to 47 minutes on 32 cores, about as long as on 2. Suites and modules ran in turn, because running them together had
-[starved the clusters](bug-starved-test-clusters.md). The goal was 15 minutes, with every test and assertion.
+[starved the clusters](bugs/bug-starved-test-clusters.md). The goal was 15 minutes, with every test and assertion.
 
 All numbers are from one virtual machine with 32 cores of an AMD EPYC. Except for the result, other builds and tests kept its load average between 70 and 200, so CPU seconds say more than durations.
 

@@ -67,12 +67,12 @@ One run each on commit e3a79c92, on 32 cores, with the scenario's timing checks.
 | --- | --- | --- |
 | Idle | 829102 to 829114 | Passed: `slow-watchtower` and `slow-server` with `--servers 3`, `kill-leader`, `pause-leader`, `kill-server`, `kill-all`, `kill-gateway`, `slow-clients`, `partition`, `rolling-restart`, `watchtower-loss`, `ledger-outage`, `clock-skew` |
 | Idle | 826401 to 826405 | Passed: `one-way-partition`, `degraded-restart`, `add-zone`, `move-replica`, `drain-watchtower` |
-| Idle | 829101 | `hot-zone` [failed](bug-overload-outlasts-its-cause.md), with a p99 of 343 ms beside the hot merchant |
+| Idle | 829101 | `hot-zone` [failed](bugs/bug-overload-outlasts-its-cause.md), with a p99 of 343 ms beside the hot merchant |
 | Busy | 839101 to 839107 | Passed: `empty-disk`, `corrupt-disk`, `lasting-faults`, `dust`, `read-flood`, and `exit-slow-history` and `exit-lost-watchtower` with 5,000 exits |
-| Busy | 839201 | `stale-file` [failed](bug-stale-file-scenario-never-starts.md) |
+| Busy | 839201 | `stale-file` [failed](bugs/bug-stale-file-scenario-never-starts.md) |
 
 Of 68,230 simulation seeds on that commit, 23 failed. Each passed after the fixes that they led to.
 
 On commit ffb785f8, 83 of the 93 scripts that first showed the bugs of dceecdca reported the right behaviour. Nine more did so as adapted copies on db813384, since a fix had changed their set-up or their right answer.
-The last is [a first-release wallet's history](bug-first-release-wallet-misreads-exit.md). A model-run tester's own client and checker found no violation in six fault schedules on ad7f2d16, nor in one
+The last is [a first-release wallet's history](bugs/bug-first-release-wallet-misreads-exit.md). A model-run tester's own client and checker found no violation in six fault schedules on ad7f2d16, nor in one
 schedule and a rolling upgrade from dceecdca on adbd1ba8 with the later fixes to connections.

@@ -15,7 +15,7 @@ payment moves anywhere, every 2 s. That is enough to reach the 99th percentile.
 | Update the tree with every block | About 18 hashes per changed leaf on all three replicas: an estimated 8 µs a payment in a busy zone |
 | Hash the lower 8 levels in slices, during the last quarter of the epoch | Chosen. The root is a pure function of the titles, so replicas may slice differently. Its gain was not measured by itself |
 
-Slicing costs one thing: while the tree is between two checkpoints, a title proof is answered with `unavailable` and a retry hint. The overwritten nodes [are now kept](bug-ledger-outage-stops-title-proofs.md).
+Slicing costs one thing: while the tree is between two checkpoints, a title proof is answered with `unavailable` and a retry hint. The overwritten nodes [are now kept](bugs/bug-ledger-outage-stops-title-proofs.md).
 
 ## A wrong guess
 

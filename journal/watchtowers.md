@@ -28,7 +28,7 @@ and the leader, which still counts A, releases a block that only B holds.
 
 Two acknowledgements form a quorum only if each names the other's process. What B acknowledged before it learned of A's new
 process is in the head that A backfills to; what it acknowledges afterwards cannot pair with the old A. Process ids were random at first,
-and a peer accepted a new one only with its current challenge. They are now [ordered numbers](bug-replaced-watchtower-still-runs.md).
+and a peer accepted a new one only with its current challenge. They are now [ordered numbers](bugs/bug-replaced-watchtower-still-runs.md).
 
 The cost: after a restart, two watchtowers must have exchanged heartbeats before they can form a quorum.
 

@@ -110,5 +110,5 @@ test('without the ledger, a stream passes an ordinary deposit', async () => {
   assert.equal((await deposit).value?.amount, 2n);
   await credits.return();
 
-  await expectFailure('journal/bug-stream-waits-at-deposit.md', () => assert.ok(reported));
+  await expectFailure('journal/bugs/bug-stream-waits-at-deposit.md', () => assert.ok(reported));
 });

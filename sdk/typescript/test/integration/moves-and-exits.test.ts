@@ -234,7 +234,7 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
     });
 
   test('pays with a generated key without a home zone while another zone and its watchtowers are unreachable', () =>
-    expectFailure('journal/bug-new-key-waits-for-every-zone.md', async () => {
+    expectFailure('journal/bugs/bug-new-key-waits-for-every-zone.md', async () => {
       const key = SigningKey.generate();
       const { rent } = await createPayer();
       const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));

@@ -54,7 +54,7 @@ class PartialFailureTest extends RunningGroupFixture {
   /** Outside the fault model: two processes run with one certificate, which nobody has revoked. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-replaced-process-resumes.md",
+      value = "journal/bugs/bug-replaced-process-resumes.md",
       withExceptions = AssertionError.class)
   void clonedHolderOfAWithdrawnRecordLetsNoEmptyReplicaJoin() {
     assertReplacedHolderLetsNoEmptyReplicaJoin(_ -> {}, true);

@@ -27,7 +27,7 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-crashed-replica-waits-for-both-peers.md",
+      value = "journal/bugs/bug-crashed-replica-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void zoneResumesAfterACrashOfOneReplicaWhileAnotherIsDown() {
     pay(alice, bob, 300);
@@ -39,7 +39,7 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-restarted-watchtower-waits-for-both-peers.md",
+      value = "journal/bugs/bug-restarted-watchtower-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void zoneResumesAfterRestartsOfTwoReplicasAndAWatchtowerWhileAnotherIsLost() {
     pay(alice, bob, 300);
@@ -172,7 +172,7 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-crashed-replica-waits-for-both-peers.md",
+      value = "journal/bugs/bug-crashed-replica-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void zoneResumesAfterARebootOfOneReplicaWhileAnotherIsDown() {
     pay(alice, bob, 300);
@@ -185,7 +185,7 @@ class DoubleFaultTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-restarted-watchtower-waits-for-both-peers.md",
+      value = "journal/bugs/bug-restarted-watchtower-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void zoneResumesAfterCrashesOfAllReplicasAndAWatchtowerWhileAnotherIsLost() {
     pay(alice, bob, 300);

@@ -69,7 +69,7 @@ class LedgerRollbackTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-void-head-halts-restored-ledger.md",
+      value = "journal/bugs/bug-void-head-halts-restored-ledger.md",
       withExceptions = AssertionError.class)
   void watchtowersAcceptNoVoidHead() {
     DiskImage complete = startFork();

@@ -67,7 +67,7 @@ class RestartsInOutageTest extends ZoneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-restarted-watchtower-waits-for-both-peers.md",
+      value = "journal/bugs/bug-restarted-watchtower-waits-for-both-peers.md",
       withExceptions = AssertionError.class)
   void serveCurrentReadsAfterTwoRestartAtOnce() {
     network.heal();

@@ -95,7 +95,7 @@ class SlowFallbackTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-first-scan-delays-fallback.md",
+      value = "journal/bugs/bug-first-scan-delays-fallback.md",
       withExceptions = AssertionError.class)
   void currentExitIsPaidOnTimeAlthoughTheFirstScanIsLong() {
     Account shopper = createLongLink();

@@ -53,7 +53,9 @@ class HostilePayeeTest extends DrawFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-draws-delay-payer.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/bug-draws-delay-payer.md",
+      withExceptions = AssertionError.class)
   void continuousCapturesDoNotBlockThePayersOwnPayments() {
     GrantChain hold = placeHold(alice, 500, LIFETIME, "ride");
     for (int i = 0; i < 500; i++) {

@@ -161,7 +161,7 @@ class TwoZoneKeyTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-new-key-waits-for-every-zone.md",
+      value = "journal/bugs/bug-new-key-waits-for-every-zone.md",
       withExceptions = AssertionError.class)
   void generatedKeyWithoutAHomeZonePaysWhileAnotherZoneAndItsWatchtowersAreDown() {
     listHosts(1).forEach(Host::crash);

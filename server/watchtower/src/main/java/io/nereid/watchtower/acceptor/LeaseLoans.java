@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a watchtower that starts without the ledger borrow the fence and the lease of both peers of
- * a zone. Owned by the acceptor's loop. See journal/bug-restarted-watchtower-needs-ledger.md.
+ * a zone. Owned by the acceptor's loop. See journal/bugs/bug-restarted-watchtower-needs-ledger.md.
  *
  * <p>An earlier process may have closed its fence, and forgotten that. A cut needs two reports that
  * name each other's process, so a peer that has made one with it offers a closed fence, and a peer

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /**
  * Halts the process if the other loop stops answering. The acceptor may hold a final block that no
  * duty has seen, and the ledger waits for duties only for a limited time. A restart replays the log
- * into history. Owned by the loop that it runs on. See journal/bug-stale-history-view.md.
+ * into history. Owned by the loop that it runs on. See journal/bugs/bug-stale-history-view.md.
  */
 final class StallDetector {
   private static final Duration TICK_PERIOD = Duration.ofSeconds(1);

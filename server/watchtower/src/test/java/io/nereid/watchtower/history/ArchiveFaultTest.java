@@ -661,7 +661,7 @@ class ArchiveFaultTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-lost-pack-blocks-index-rebuild.md",
+      value = "journal/bugs/bug-lost-pack-blocks-index-rebuild.md",
       withExceptions = AssertionError.class)
   void emptyWatchtowerRecoversDespiteALostPack() {
     loseAPack();

@@ -69,7 +69,7 @@ class IsolatedPeerTest {
   /** To the other nodes, this is a restart just after the loss of watchtower 2. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-replaced-watchtower-still-runs.md",
+      value = "journal/bugs/bug-replaced-watchtower-still-runs.md",
       withExceptions = AssertionError.class)
   void copyWithTheSameKeyCountsOnlyOnceBothPeersRefuseTheOldProcess() {
     startBesideOnePeer(1);

@@ -4,7 +4,7 @@
 
 **How it showed.** The ledger takes 10,000 deposits a block, and a zone must consume each. Deposits of one minor unit opened 1,500,000 channels in five minutes, and nothing stopped them.
 
-**Cause.** The [channel limit](channel-limit.md) bound only payments.
+**Cause.** The [channel limit](../channel-limit.md) bound only payments.
 
 **Fix.** `DepositLimit` rejects a deposit that would add a channel record above the ledger's `max_channels`, both when it is offered and when a block takes it. A further tenth is left for deposits of at least
 the minimum withdrawal, so dust closes no zone to new depositors. It is a rule of admission, and old logs replay unchanged. An exit needs a positive balance, so its channel exists already.

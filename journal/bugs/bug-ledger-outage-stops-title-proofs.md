@@ -4,7 +4,7 @@
 
 **How it showed.** With the ledger paused and 32 changed channels, every title proof and title list of the zone got 503 until the ledger returned.
 
-**Cause.** A zone [hashes its title tree in slices](title-tree.md) once a checkpoint is due by the clock, which overwrites the last checkpoint's nodes. Only a ledger block makes the next checkpoint.
+**Cause.** A zone [hashes its title tree in slices](../title-tree.md) once a checkpoint is due by the clock, which overwrites the last checkpoint's nodes. Only a ledger block makes the next checkpoint.
 
 **Fix.** `TitleTree` keeps the overwritten nodes until that checkpoint, so proofs continue. Slicing stops once the checkpoint is one interval late, which bounds them.
 

@@ -1,6 +1,6 @@
 # Conclusions from history's stale view of the acceptor
 
-**Found by** a model-run review of the [split into acceptor and history](acceptor.md). Each case below was reproduced on the simulator. Release 38d83f2c has one loop and none of them.
+**Found by** a model-run review of the [split into acceptor and history](../acceptor.md). Each case below was reproduced on the simulator. Release 38d83f2c has one loop and none of them.
 
 **Cause.** History's copy of the acceptor's state is consistent but may be old, while its ledger head is current. Code that compared the two took a block that history lacked for one that does not exist.
 
@@ -38,7 +38,7 @@ Another model, which wrote none of the code, read those fixes and every other us
 | A lag outlasts the last hold | 600 too much | `StallDetector` |
 | A sealed zone's last blocks wait for the feed until the fallback freezes the books | 600 too much | `StallDetector` |
 | A report carried a stale head, which a sealed zone needs no attestation for | `after=now` showed the zone before a final payment | Every report of a head follows an update, not only an attested one. Otherwise it has no position, but still names the last closed epoch, so that the collector can fall back to that |
-| `incoming-debits` skipped the read barrier | An empty answer. The [fault check](fault-check.md) saw 41 of them in one run on real processes | It takes `consistency`, like the other reads. The merchant server reads it stale, and asks again about an id that nobody has explained |
+| `incoming-debits` skipped the read barrier | An empty answer. The [fault check](../fault-check.md) saw 41 of them in one run on real processes | It takes `consistency`, like the other reads. The merchant server reads it stale, and asks again about an id that nobody has explained |
 | A hash request for an unreleased block had no timeout | It waited for the whole lag, and any number of them could fill the feed's 4,096 tasks, which the claim of last blocks needs | One lookup at the acceptor, with a timeout of 1 s and at most 256 open |
 
 **Tests.** `LaggingHistoryTest`, `StalledHistoryTest`.

@@ -8,7 +8,7 @@ Found by a model-run tester of the storage, by reading. A model-run tester of th
 - Fixed: a single damaged index file that covered the pack was not rebuilt, so reads of its damaged pages failed in any zone, and no other damaged file was rebuilt. The same held for files of an earlier release.
 - Open: a watchtower with an empty disk stops at the lost block, and never counts toward that zone's quorum.
 
-Restoring the object cures all (`ArchiveFaultTest.indexRebuildFinishesOnceALostPackIsRestored`). So does [a copy of a peer](../docs/archive.md#a-lost-pack)
+Restoring the object cures all (`ArchiveFaultTest.indexRebuildFinishesOnceALostPackIsRestored`). So does [a copy of a peer](../../docs/archive.md#a-lost-pack)
 (`copyOfAPeerRecoversDespiteALostPack`), as long as a peer with an intact index stores all of the node's zones. It has also worked in one run on real processes.
 
 **Cause.** One index run covers all zones, and `IndexRepair` waited for each block of it. `ZoneRepair` copies a chain from block 1, in order.

@@ -2,7 +2,7 @@
 
 Found by a model-run check on separate machines.
 
-**Symptom.** The network was reported healthy during two of three partitions of a leading server ([the run](bugs-found-by-chaos.md)). All payments became final, but its zones had no spare replica.
+**Symptom.** The network was reported healthy during two of three partitions of a leading server ([the run](../bugs-found-by-chaos.md)). All payments became final, but its zones had no spare replica.
 
 **Cause.** The isolated replica answered the probe, and only `lagging` could have shown it, after its threshold.
 

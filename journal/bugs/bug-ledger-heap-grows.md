@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of the known limits.
 
-**How it showed.** No deposit, channel, withdrawal, exit or proven payment is ever removed. The [capacity run](../docs/ledger.md#capacity) filled 3,131 of 3,500 MiB. Beyond its heap the ledger stopped, until it was started with a larger one.
+**How it showed.** No deposit, channel, withdrawal, exit or proven payment is ever removed. The [capacity run](../../docs/ledger.md#capacity) filled 3,131 of 3,500 MiB. Beyond its heap the ledger stopped, until it was started with a larger one.
 
 **Cause.** `RowTable`, its index and `BlobList` were arrays in the heap. A paid exit can be raised and an old order can be replayed, so no record can be deleted.
 

@@ -2,7 +2,7 @@
 
 **Found by** a timed run of `hot-zone`. The [fix for a throttled hot merchant](bug-hot-merchant-stays-throttled.md) caused it.
 
-**Symptom.** The neighbors' median latency was 155 ms, where [earlier builds](fairness.md) had 30 to 46 ms.
+**Symptom.** The neighbors' median latency was 155 ms, where [earlier builds](../fairness.md) had 30 to 46 ms.
 
 **Cause.** The window holds 1.5 times the usual latency, which was the median of the last 2 s without congestion. A load that rises for longer than that had already raised it.
 

@@ -11,7 +11,7 @@ have not restarted (`ContinuityCheck`). And only a leader could make a watchtowe
 **Fixed: reads after restarts in turn.** A recovered watchtower becomes a read witness once it reaches the heads of both peers, if both are read witnesses. Every released block is on one of them.
 The query already existed, so dceecdca answers it too. A watchtower that no leader confirms queries its peers until they do. `RestartsInOutageTest` shows it, and that restored disks are still refused.
 
-**Fixed: restarts in turn.** A restarted replica [regains its continuity](startup-guard.md#exclude-then-restart) from both peers, or from the holder of its record. `DoubleFaultTest` has both cases, with faults 2 s apart.
+**Fixed: restarts in turn.** A restarted replica [regains its continuity](../startup-guard.md#exclude-then-restart) from both peers, or from the holder of its record. `DoubleFaultTest` has both cases, with faults 2 s apart.
 
 **Open.** The zone still stops if two replicas crash together. And while it has no leader, reads stay stale if two watchtowers restart at once, or one while another is down.
 

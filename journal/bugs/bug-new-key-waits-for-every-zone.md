@@ -1,6 +1,6 @@
 # A key without a home zone cannot pay while another zone is silent with its watchtowers (open)
 
-New keys [have a home zone](home-zone.md), and no longer wait. This entry holds for the keys of earlier releases, and for a key that has left its home.
+New keys [have a home zone](../home-zone.md), and no longer wait. This entry holds for the keys of earlier releases, and for a key that has left its home.
 
 **Found by** a model-run review of the known faults.
 

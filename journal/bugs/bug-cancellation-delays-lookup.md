@@ -2,7 +2,7 @@
 
 **Found by** a model-run review of the code.
 
-**Symptom.** A transfer is signed within 10 s of a cancellation, and does not reach the zone. Its lookup stays `unknown` for up to 40 s, where [the manual](../docs/payments.md) promises 30 s. No money moves wrongly.
+**Symptom.** A transfer is signed within 10 s of a cancellation, and does not reach the zone. Its lookup stays `unknown` for up to 40 s, where [the manual](../../docs/payments.md) promises 30 s. No money moves wrongly.
 
 **Cause.** A restored wallet's cancellation covers every transfer that the lost store may have signed, so it expires up to 30 s ahead, the protocol's maximum. The zone then accepts only later expiries.
 So `Pipeline.sign`, and `batch-planner.ts` in TypeScript, give the next transfer a lifetime of up to 30 s instead of 20 s. A lookup is decided 10 s after the expiry.

@@ -4,7 +4,7 @@
 
 **How it would show.** Someone who can write a replica's files, or a watchtower's snapshot, chooses changed channels whose hashes have the same sum. The replicas' comparison and a rebuild then miss the change.
 
-**Cause.** `SetDigest` added hashes word by word, which [detects faults but is not collision-resistant](state-digest.md).
+**Cause.** `SetDigest` added hashes word by word, which [detects faults but is not collision-resistant](../state-digest.md).
 
 **Fix.** Version 3 of the zones' rules uses `LatticeHash`, with the parameters of LtHash16. A replica keeps both forms from its start, so the change of the rules hashes no row.
 A forged snapshot from before the change fails at the first digest after it, and the rebuild takes an older one.

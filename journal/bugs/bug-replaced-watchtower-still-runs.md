@@ -14,7 +14,7 @@ the runbook installs the revocation on every node before B1 starts, which exclud
 
 **First fix.** A process that sees the retirement has seen every earlier registration. If its own slot has a later key, it reports `recovering`, which no cut accepts. That left the block before the registration, and the second case.
 
-**Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), whose top bits are the key's generation, so B0 can never outrank B1. B1 counts only once both peers have synced its number.
+**Fix.** Processes take [ordered numbers](../startup-guard.md#exclude-then-restart), whose top bits are the key's generation, so B0 can never outrank B1. B1 counts only once both peers have synced its number.
 A peer says so in its heartbeat, and remembers it on disk, so later starts with that key need only one peer. A leader passes numbers on to a watchtower that names an older one, so the route between B1 and C may be down.
 
 The first fix had rejected that wait, since a replacement is most urgent while a second watchtower is down. But the operator can replace that one too, and no promise then rests on the order of the runbook's steps.

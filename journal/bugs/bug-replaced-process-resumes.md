@@ -10,7 +10,7 @@ with B that lacks those commits. `operator replace` revokes X's certificate, whi
 **A partial fix with session tokens.** Once Y had used its token, B refused a probe with an earlier one. B still took X for a new process if X had paused during its start,
 or if B was cut off between its reply to Y and Y's next message. Refusing X as soon as Y had probed would have let a delayed probe of a dead process restart the live one.
 
-**Fix.** Processes take [ordered numbers](startup-guard.md#exclude-then-restart), which both peers sync and every message carries. X is refused, and starts its log again with a higher number.
+**Fix.** Processes take [ordered numbers](../startup-guard.md#exclude-then-restart), which both peers sync and every message carries. X is refused, and starts its log again with a higher number.
 
 **Limit.** X may hold a record of B that B has since withdrawn at Y. If B then loses its disk and reaches only the resumed X, it joins by that record, and the two lose commits.
 Before records, B needed the third replica, which refuses X. A revocation did not help, since B's empty disk had lost the fetched one. So a forgotten X and any later disk loss were enough.

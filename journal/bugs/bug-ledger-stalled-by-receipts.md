@@ -6,7 +6,7 @@
 
 **Cause.** Each valuation summed all of a channel's receipts and later debits, about 50 times a claim. Each insertion of a debit searched a linked list. The seal's block recorded every deferred payment, and each receipt was an ordinary object in the heap and in the snapshot's header.
 
-**Fix.** `SumTrees` holds debits by sequence and receipts by position in packed B+ trees with subtree sums, so a lookup, a sum and an insertion are logarithmic. A block records 4,096 deferred payments of sealed zones, and the fallback pays nothing while more wait. The ledger holds 200,000 deferred payments in all. [The bounds](ledger-bounds.md) lists the other loops.
+**Fix.** `SumTrees` holds debits by sequence and receipts by position in packed B+ trees with subtree sums, so a lookup, a sum and an insertion are logarithmic. A block records 4,096 deferred payments of sealed zones, and the fallback pays nothing while more wait. The ledger holds 200,000 deferred payments in all. [The bounds](../ledger-bounds.md) lists the other loops.
 
 **Test.** `ClaimFloodTest`, `PackedRecordsTest`, and `RulesV2UpgradeTest`, whose snapshots hold the old linked lists.
 

@@ -8,7 +8,7 @@
 
 **Fixed for replicas**, which [show a stored head at their start](bug-zone-commits-void-header.md). So the ledger also halts as soon as the first replica connects.
 
-**Closed for a ledger with [copies](ledger-copies.md).** A copy on an old volume makes no block before it has caught up with its peers (`LedgerFailoverTest`).
+**Closed for a ledger with [copies](../ledger-copies.md).** A copy on an old volume makes no block before it has caught up with its peers (`LedgerFailoverTest`).
 
 **Open for watchtowers** beside a single ledger. They store no header. The procedure in docs/ledger.md now restarts them, which avoids the second halt.
 

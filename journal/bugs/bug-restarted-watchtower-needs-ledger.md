@@ -17,7 +17,7 @@ A stored fence does not close this, since W may return with an old disk. A store
 since the peer that reports later names the new process. Attestations cannot be paired on the ledger, so nothing is borrowed during a seal countdown. The lease runs from the borrower's start, so no delay can extend it.
 The borrower keeps taking its peers' newer heads, which closes its fence when theirs close. History gets no borrowed lease.
 
-**Rejected: records, as the replicas have.** With [exclusion](startup-guard.md#exclude-then-restart), one peer's loan would do while the other is down. A model had no violation, but it omitted the start from a leader and the ledger,
+**Rejected: records, as the replicas have.** With [exclusion](../startup-guard.md#exclude-then-restart), one peer's loan would do while the other is down. A model had no violation, but it omitted the start from a leader and the ledger,
 which a zone needs when two watchtowers fail within a second. With that start added, it loses a block after two restarts, although no processes overlap:
 
 1. B excludes C and leaves its record with A. B restarts, and starts from the ledger and a leader without reaching A, so the record stays.

@@ -36,7 +36,7 @@ before it was stopped after 10 minutes. Its one violation, the exit of a watchto
 | --- | --- | --- | --- |
 | 1 | 2 | No file `released/backfilled` in 120 s | The second run, which was stopped, showed a backfill of 0.7 MB/s, with a pause of 100 ms after each small segment. It is now paced by bytes. That was a wrong guess for this failure |
 | 3 | 2 | The same | The scenario killed the node at each poll for the file, and a backfill starts only after a second. It now waits for the file first, within the same limit |
-| 4 | 2 | No payment in 120 s | It paused the leader just after it had resumed an excluded replica, which [needs that leader](../docs/security.md) for its readmission. It now waits for the readmission |
+| 4 | 2 | No payment in 120 s | It paused the leader just after it had resumed an excluded replica, which [needs that leader](../../docs/security.md) for its readmission. It now waits for the readmission |
 | 5 | 3, after 13 minutes | No file `released/backfilled` in 120 s | Three rebuilt replicas had copied about 100 MB each of the zones' whole history, and were not done. The last 40 MB took 150 s. The archive had 2,890 packs, so it is inferred that each answer held one small pack |
 
 **That inference was wrong:** answers already spanned packs. By the code, each archived block cost a search for a local copy in every index run, and a check of every later block of its chunk against every later key,
@@ -53,4 +53,4 @@ With that fix, a copy that starts at pass 13 passed the last four passes on a ne
 | Wait | Verdict |
 | --- | --- |
 | For a file, before the node is stopped | As strict: it is inside the same 120 s |
-| For a resumed replica's readmission, before the next fault | **Weaker.** dceecdca paused the leader at once, and payments had to go on. Since [exclusions](../docs/security.md) that is a second fault. The wait also passed on any answer without the metric, and now requires the value 0 |
+| For a resumed replica's readmission, before the next fault | **Weaker.** dceecdca paused the leader at once, and payments had to go on. Since [exclusions](../../docs/security.md) that is a second fault. The wait also passed on any answer without the metric, and now requires the value 0 |

@@ -12,7 +12,7 @@ beside 16 JVMs of unit tests, some of which use every core. A zone that gets no 
 **Fix.** The suites and the modules of the tests on real processes run in turn. One number, `NEREID_TEST_JOBS`, sets the forks, JUnit's
 threads in `tools/testkit` and Node's concurrency. No test's limits, timing, workload or seed changed.
 
-[One queue with exclusive CPUs](test-queue.md) later replaced that.
+[One queue with exclusive CPUs](../test-queue.md) later replaced that.
 
 **Rejected.** A semaphore in `LocalCluster` would pack the tests better. But the wait would count against each test's timeout, and tests that
 start nodes with `nereid node` would bypass it.

@@ -4,7 +4,7 @@ Found by a model-run review of the code.
 
 **Symptom.** In a sealed zone `POST /v1/revocations` failed, and a leaked delegate key read the channel's history at the watchtowers until its delegation expired. It could not move money.
 
-**Cause.** A revocation is an entry in the zone's block, and a sealed zone signs none. See [revocation.md](revocation.md).
+**Cause.** A revocation is an entry in the zone's block, and a sealed zone signs none. See [revocation.md](../revocation.md).
 
 **Fix.** A sealed zone's watchtower appends the signed revocation to its log, under the index key that the entry would have, and answers once a peer has synced it too.
 A delegate's current read that finds none asks one peer. Each watchtower also copies its peers' revocations once a second, so a new disk gets them. A gateway tries the watchtowers

@@ -1,6 +1,6 @@
 # A merchant never verified one final payment (closed without a reproduction)
 
-**Found by.** The benchmark, once, at 20,000 payments a second on overloaded gateways ([gateways](gateways.md#at-full-size-again)). It waited 30 s for the credit.
+**Found by.** The benchmark, once, at 20,000 payments a second on overloaded gateways ([gateways](../gateways.md#at-full-size-again)). It waited 30 s for the credit.
 
 **Likely cause.** Two faults that are now fixed could delay a credit by over 30 s: the pages of a silent zone
 [held up every other zone's streams](bug-dead-zone-delays-other-streams.md), and a reconnecting merchant could be
