@@ -86,7 +86,7 @@ final class ClaimIntake {
   }
 
   /** Returns whether the caller may {@link #submit} now, and counts a refusal. */
-  boolean tryAdmit(Leader leader) {
+  boolean tryAdmit(LedgerLeader leader) {
     if (claimsInFlight >= MAX_CLAIMS_IN_FLIGHT || leader.isBacklogged()) {
       shedCount++;
       return false;
@@ -94,9 +94,9 @@ final class ClaimIntake {
     return true;
   }
 
-  /** The results for {@code callback} hold only after {@link Leader#runWhenCommitted}. */
+  /** The results for {@code callback} hold only after {@link LedgerLeader#runWhenCommitted}. */
   void submit(
-      Leader leader,
+      LedgerLeader leader,
       List<Claim> claims,
       boolean fromWatchtower,
       Consumer<List<ClaimResult>> callback) {
@@ -106,7 +106,7 @@ final class ClaimIntake {
 
   /** Verifies and offers the next of the claims that lack a result. */
   private void submitSlice(
-      Leader leader,
+      LedgerLeader leader,
       List<Claim> claims,
       boolean fromWatchtower,
       List<ClaimResult> results,
@@ -130,12 +130,12 @@ final class ClaimIntake {
   }
 
   private void applyOffers(
-      Leader leader,
+      LedgerLeader leader,
       List<Claim> slice,
-      List<Function<Leader, ClaimResult>> offers,
+      List<Function<LedgerLeader, ClaimResult>> offers,
       List<ClaimResult> results) {
     claimsInFlight -= slice.stream().mapToInt(ClaimIntake::getWeight).sum();
-    for (Function<Leader, ClaimResult> offer : offers) {
+    for (Function<LedgerLeader, ClaimResult> offer : offers) {
       results.add(leader.isDeposed() ? DEPOSED : offer.apply(leader));
       resultCounts.merge(results.getLast().status(), 1L, Long::sum);
     }
@@ -145,7 +145,8 @@ final class ClaimIntake {
    * Returns {@code result}, having kept the terms of the debits that a delivery may follow, and the
    * other receipts and debits of payees whose zone may be lost.
    */
-  private static ClaimResult storeTransfers(Leader leader, Claim verified, ClaimResult result) {
+  private static ClaimResult storeTransfers(
+      LedgerLeader leader, Claim verified, ClaimResult result) {
     ContractReader reader = leader.getReader();
     // The payee must learn of a debit without a receipt, also if it cannot raise the exit.
     if (verified instanceof Claim.Payments payments) {
@@ -205,7 +206,7 @@ final class ClaimIntake {
   }
 
   /** Runs on a worker, and returns the step that remains for the event loop. */
-  private Function<Leader, ClaimResult> verify(
+  private Function<LedgerLeader, ClaimResult> verify(
       ClaimVerifier verifier, Claim claim, boolean fromWatchtower) {
     try {
       Instruction instruction = verifier.verify(claim);
@@ -226,7 +227,7 @@ final class ClaimIntake {
       ClaimResult rejection = ClaimResult.ofRejection(e);
       if (claim instanceof Claim.Expiring expiring && verifier.hasValidSignature(expiring)) {
         // With other evidence, or after a registration, the same signature would be accepted.
-        Function<Leader, ClaimResult> reject =
+        Function<LedgerLeader, ClaimResult> reject =
             leader ->
                 expiring.claim() instanceof Claim.Exit exit
                         && leader.getQueue().findQueuedExit(exit.order().channel()) != null
@@ -238,10 +239,10 @@ final class ClaimIntake {
     }
   }
 
-  private static Function<Leader, ClaimResult> admitOrder(
+  private static Function<LedgerLeader, ClaimResult> admitOrder(
       Claim.Expiring claim,
-      Function<Leader, ClaimResult> offer,
-      Function<Leader, ClaimResult> lookup) {
+      Function<LedgerLeader, ClaimResult> offer,
+      Function<LedgerLeader, ClaimResult> lookup) {
     DatedOrder order = new DatedOrder(claim.claim().computeOrderId(), claim.signedAt());
     return leader -> {
       ClaimResult repeat =

@@ -52,7 +52,7 @@ final class LedgerApi {
           OVERLOAD_RETRY_MILLIS);
 
   private interface LeaderHandler<A, R> {
-    void handle(Leader leader, A arguments, Reply<R> reply);
+    void handle(LedgerLeader leader, A arguments, Reply<R> reply);
   }
 
   private final EventLoop loop;
@@ -135,7 +135,7 @@ final class LedgerApi {
     service.addEncoded(
         operation,
         (arguments, reply) -> {
-          Leader leader = copy.getLeader();
+          LedgerLeader leader = copy.getLeader();
           if (leader == null) {
             forwarder.forwardCall(operation, arguments, reply);
           } else {
@@ -156,7 +156,7 @@ final class LedgerApi {
   }
 
   /** A refusal such as {@code not_found} rests on the contract too, so it waits like a result. */
-  private <A, R> void addRead(Operation<A, R> operation, BiFunction<Leader, A, R> read) {
+  private <A, R> void addRead(Operation<A, R> operation, BiFunction<LedgerLeader, A, R> read) {
     addCall(
         operation,
         (leader, arguments, reply) -> {
@@ -169,8 +169,8 @@ final class LedgerApi {
         });
   }
 
-  /** Runs {@code task} after {@link Leader#runWhenCommitted}, or fails {@code reply}. */
-  private static void runAsLeader(Leader leader, Reply<?> reply, Runnable task) {
+  /** Runs {@code task} after {@link LedgerLeader#runWhenCommitted}, or fails {@code reply}. */
+  private static void runAsLeader(LedgerLeader leader, Reply<?> reply, Runnable task) {
     leader.runWhenCommitted(
         () -> {
           try {
@@ -189,7 +189,7 @@ final class LedgerApi {
     return record;
   }
 
-  private void submitClaim(Leader leader, Claim claim, Reply<ClaimResult> reply) {
+  private void submitClaim(LedgerLeader leader, Claim claim, Reply<ClaimResult> reply) {
     intake.submit(
         leader,
         List.of(claim),
@@ -212,7 +212,8 @@ final class LedgerApi {
     }
   }
 
-  private void submitBatch(Leader leader, List<Claim> claims, Reply<List<ClaimResult>> reply) {
+  private void submitBatch(
+      LedgerLeader leader, List<Claim> claims, Reply<List<ClaimResult>> reply) {
     Ranges.require("claim count", claims.size(), 1, ClaimBatchFormat.MAX_CLAIMS);
     intake.submit(
         leader,
@@ -235,7 +236,7 @@ final class LedgerApi {
   }
 
   private boolean admitClaims(Reply<?> reply) {
-    Leader leader = copy.getLeader();
+    LedgerLeader leader = copy.getLeader();
     requireCapacity(leader == null || intake.tryAdmit(leader));
     return true;
   }
@@ -272,7 +273,7 @@ final class LedgerApi {
         });
   }
 
-  private static @Nullable ExitView findExit(Leader leader, Address channel) {
+  private static @Nullable ExitView findExit(LedgerLeader leader, Address channel) {
     ExitView exit = leader.getReader().findExit(channel);
     return exit != null ? exit : leader.getQueue().findQueuedExit(channel);
   }
@@ -281,7 +282,7 @@ final class LedgerApi {
    * Only a client that names the account gets a queued deposit, which others would take as made.
    */
   private static @Nullable DepositView findDeposit(
-      Leader leader, LedgerOperations.DepositRead read) {
+      LedgerLeader leader, LedgerOperations.DepositRead read) {
     Hash id = read.id();
     PublicKey account = read.queuedBy();
     DepositView included = leader.getReader().findDeposit(id);
@@ -293,7 +294,7 @@ final class LedgerApi {
   /** Each copy describes itself, and only the leader has lanes. */
   private void sendStatus(Reply<LedgerStatus> reply) {
     LedgerHead head = requireHead();
-    Leader leader = copy.getLeader();
+    LedgerLeader leader = copy.getLeader();
     LedgerStatus status =
         new LedgerStatus(
             head.getHeight(),
@@ -327,7 +328,7 @@ final class LedgerApi {
     }
   }
 
-  private static int requireZone(Leader leader, int zone) {
+  private static int requireZone(LedgerLeader leader, int zone) {
     return (int) Ranges.require("zone", zone, 0, leader.getReader().getZoneCount() - 1);
   }
 }

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This process as a member of the ledger's log, of one or of three. It applies the committed
- * updates to the chain, and has a {@link Leader} while it leads. Owned by the event loop.
+ * updates to the chain, and has a {@link LedgerLeader} while it leads. Owned by the event loop.
  *
  * <p>The blocks are never deleted, so a snapshot of the log holds only a {@link Position} in the
  * chain's files, and a copy that lacks records fetches them with a {@link CatchUp}.
@@ -73,7 +73,7 @@ final class LedgerCopy {
   /** Null while this copy catches up before it joins. */
   private @Nullable CommandLog log;
 
-  private @Nullable Leader leader;
+  private @Nullable LedgerLeader leader;
 
   LedgerCopy(
       Environment env, Genesis genesis, boolean hasPeers, Chain chain, LedgerOptions options) {
@@ -126,7 +126,7 @@ final class LedgerCopy {
   }
 
   /** Returns null unless this copy leads. */
-  @Nullable Leader getLeader() {
+  @Nullable LedgerLeader getLeader() {
     return leader;
   }
 
@@ -206,8 +206,8 @@ final class LedgerCopy {
     }
   }
 
-  private void setLeader(@Nullable Leader next) {
-    Leader prior = leader;
+  private void setLeader(@Nullable LedgerLeader next) {
+    LedgerLeader prior = leader;
     leader = next;
     if (prior != null) {
       prior.stop();
@@ -313,7 +313,7 @@ final class LedgerCopy {
           () -> {
             if (changeCount == leadershipChangeCount) {
               setLeader(
-                  new Leader(
+                  new LedgerLeader(
                       env.loop(), chain, genesis, blockTimer, LedgerCopy.this::proposeUpdate));
             }
           });

@@ -79,7 +79,7 @@ public final class LedgerNode {
     copy.addLeadershipListener(
         () -> {
           node.configureLeader();
-          Leader leader = copy.getLeader();
+          LedgerLeader leader = copy.getLeader();
           if (leader != null) {
             node.registerLaneMetrics(environment.metrics(), leader.getQueue());
           }
@@ -106,7 +106,7 @@ public final class LedgerNode {
   }
 
   private void configureLeader() {
-    Leader leader = copy.getLeader();
+    LedgerLeader leader = copy.getLeader();
     if (leader != null && maxChannels != null) {
       leader.getQueue().setMaxChannels(maxChannels);
     }
@@ -210,7 +210,7 @@ public final class LedgerNode {
 
   /** Returns 0 at a copy that does not lead. */
   private long measureLane(String name, ToLongFunction<LedgerStatus.Lane> measure) {
-    Leader leader = copy.getLeader();
+    LedgerLeader leader = copy.getLeader();
     return leader == null
         ? 0
         : leader.getQueue().describeLanes().stream()

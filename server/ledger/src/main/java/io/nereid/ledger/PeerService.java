@@ -91,13 +91,13 @@ final class PeerService {
     if (request instanceof LedgerTopics.Subscribe) {
       announcer.onSubscription(sender);
     }
-    Leader leader = copy.getLeader();
+    LedgerLeader leader = copy.getLeader();
     if (leader != null && !leader.isBacklogged()) {
       handleRequest(leader, sender, request);
     }
   }
 
-  private void handleRequest(Leader leader, NodeId sender, LedgerTopics.Request request) {
+  private void handleRequest(LedgerLeader leader, NodeId sender, LedgerTopics.Request request) {
     ContractReader reader = leader.getReader();
     switch (request) {
       case LedgerTopics.Subscribe subscribe -> subscribe(leader, sender, subscribe.known());
@@ -165,7 +165,8 @@ final class PeerService {
     }
   }
 
-  private void storeZoneBlocks(Leader leader, NodeId sender, LedgerTopics.StoreZoneBlocks request) {
+  private void storeZoneBlocks(
+      LedgerLeader leader, NodeId sender, LedgerTopics.StoreZoneBlocks request) {
     var addition = new ZoneBlockStore.Addition(request.zone(), request.blocks());
     leader.addZoneBlocks(addition);
     leader.runWhenCommitted(
@@ -199,7 +200,7 @@ final class PeerService {
         && topology.getWatchtowers(zone).contains(sender);
   }
 
-  private void subscribe(Leader leader, NodeId sender, @Nullable SignedLedgerHeader known) {
+  private void subscribe(LedgerLeader leader, NodeId sender, @Nullable SignedLedgerHeader known) {
     if (known == null || confirmedNodes.contains(sender)) {
       addSubscriber(sender, known == null ? 0 : known.header().height());
     } else {
@@ -240,7 +241,7 @@ final class PeerService {
     }
   }
 
-  private void submitClaims(Leader leader, NodeId sender, LedgerTopics.SubmitClaims submit) {
+  private void submitClaims(LedgerLeader leader, NodeId sender, LedgerTopics.SubmitClaims submit) {
     int claimCount = submit.claims().size();
     if (claimCount > ClaimBatchFormat.MAX_CLAIMS) {
       return;

@@ -45,7 +45,7 @@ final class RollbackGuard {
    * Runs {@code onConfirmed} if the log holds {@code known}. It never runs if the log cannot be
    * read now, so the follower repeats its request.
    */
-  void checkHeader(Leader leader, SignedLedgerHeader known, Runnable onConfirmed) {
+  void checkHeader(LedgerLeader leader, SignedLedgerHeader known, Runnable onConfirmed) {
     if (known.header().height() <= durableHeight.getAsLong()) {
       compareHeader(known, onConfirmed);
     } else {

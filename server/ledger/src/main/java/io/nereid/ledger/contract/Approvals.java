@@ -33,7 +33,7 @@ final class Approvals {
 
   private static final int QUORUM = 2;
 
-  private final ZoneState zone;
+  private final ZoneRecord zone;
   private final List<WatchtowerSlot> slots;
 
   /** The slots that have attested the present books. */
@@ -45,7 +45,7 @@ final class Approvals {
   /** No countdown for an approval starts before this ledger block. */
   private long progressAt;
 
-  Approvals(ZoneState zone, Snapshot snapshot) {
+  Approvals(ZoneRecord zone, Snapshot snapshot) {
     this.zone = zone;
     slots = new ArrayList<>(snapshot.slots);
     attestingSlots = new TreeSet<>(snapshot.attestingSlots);

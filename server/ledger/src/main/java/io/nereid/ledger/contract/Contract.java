@@ -48,12 +48,12 @@ public final class Contract {
       long pausedBlockCount,
       Instruction.ActivateRules rules,
       List<Pool.Snapshot> pool,
-      List<ZoneState.Snapshot> zones,
+      List<ZoneRecord.Snapshot> zones,
       Deliveries.Snapshot deliveries) {}
 
   final Accounts accounts;
   final Pool pool;
-  final List<ZoneState> zones;
+  final List<ZoneRecord> zones;
   final Genesis genesis;
   private final TableSet tables;
   private final Rules rules;
@@ -110,7 +110,7 @@ public final class Contract {
             .map(zone -> new Pool.Snapshot(Int128.ZERO, Int128.of(zone.bond()), debts))
             .toList(),
         KeyRegistry.fromGenesis(genesis).zones().stream()
-            .map(keys -> ZoneState.Snapshot.createInitial(keys, zoneCount, 0))
+            .map(keys -> ZoneRecord.Snapshot.createInitial(keys, zoneCount, 0))
             .toList(),
         Deliveries.Snapshot.INITIAL);
   }
@@ -121,7 +121,7 @@ public final class Contract {
         pausedBlockCount,
         rules.activation,
         pool.takeSnapshot(),
-        zones.stream().map(ZoneState::takeSnapshot).toList(),
+        zones.stream().map(ZoneRecord::takeSnapshot).toList(),
         deliveries.takeSnapshot());
   }
 
@@ -144,7 +144,7 @@ public final class Contract {
 
   /** Returns whether the fallback can pay the exit of {@code channel} within half a window. */
   boolean needsHold(Address channel) {
-    ZoneState zone = zones.get(channel.zone());
+    ZoneRecord zone = zones.get(channel.zone());
     int margin = getChallengeWindow() / 2 + 1;
     long since = zone.approvals.getUnattestedSince();
     return (zone.authority.isInFallback()
@@ -261,7 +261,7 @@ public final class Contract {
    */
   public List<LedgerEvent> finishBlock(boolean congested) {
     pausedBlockCount += congested ? 1 : 0;
-    for (ZoneState zone : zones) {
+    for (ZoneRecord zone : zones) {
       advanceTime(zone, congested);
     }
     List<Integer> fallbackZones =
@@ -290,7 +290,7 @@ public final class Contract {
   }
 
   public List<ZoneDisputes> summarizeDisputes() {
-    return zones.stream().map(ZoneState::summarizeDisputes).toList();
+    return zones.stream().map(ZoneRecord::summarizeDisputes).toList();
   }
 
   /** Returns {@code dispute} without the evidence that a retired key cannot back. */
@@ -314,11 +314,11 @@ public final class Contract {
     return zones.get(merged.zone()).exits.retainUseful(merged);
   }
 
-  private ZoneState createZone(int zone, ZoneState.Snapshot snapshot) {
-    return new ZoneState(zone, snapshot, rules, incomes, accounts, tables);
+  private ZoneRecord createZone(int zone, ZoneRecord.Snapshot snapshot) {
+    return new ZoneRecord(zone, snapshot, rules, incomes, accounts, tables);
   }
 
-  private void advanceTime(ZoneState zone, boolean congested) {
+  private void advanceTime(ZoneRecord zone, boolean congested) {
     int window = genesis.challengeWindow();
     if (rulesV1 != null) {
       zone.exits.replayAcknowledgement(zone.authority.getBooks().ledgerHeight());
@@ -350,7 +350,7 @@ public final class Contract {
     if (rulesV1 != null) {
       convertExitsOfV1(rulesV1.listUnopenedDebits());
     } else if (wasBeforeV3 && !rules.isBeforeV3()) {
-      for (ZoneState zone : zones) {
+      for (ZoneRecord zone : zones) {
         extendFallbackIf(zone.exits.hasRevokedApproval(), zone);
         zone.exits.revalueAfterV2();
       }
@@ -370,7 +370,7 @@ public final class Contract {
   }
 
   /** A retired key may have signed false closing totals, or evidence that they must override. */
-  private void revokeApprovals(ZoneState zone) {
+  private void revokeApprovals(ZoneRecord zone) {
     if (rulesV1 == null) {
       extendFallbackIf(!rules.isBeforeV3() && zone.exits.getApprovedCount() > 0, zone);
       zone.approvals.revokeApprovals(openHeight);
@@ -378,7 +378,7 @@ public final class Contract {
   }
 
   /** Nobody had to challenge a stale exit while its approval stood, so that takes a new window. */
-  private void extendFallbackIf(boolean losesApprovals, ZoneState zone) {
+  private void extendFallbackIf(boolean losesApprovals, ZoneRecord zone) {
     if (losesApprovals && zone.authority.isInFallback()) {
       zone.exits.extendWindows(genesis.challengeWindow());
     }
@@ -395,11 +395,12 @@ public final class Contract {
   private void addZone(Instruction.AddZone addition) {
     accounts.executeOrder(addition.id(), genesis.operatorKey(), addition.bond(), openHeight);
     pool.addZone(addition.bond());
-    zones.forEach(zone -> zone.links.add(new Link(Link.Snapshot.INITIAL)));
+    zones.forEach(zone -> zone.links.add(new NettedLink(NettedLink.Snapshot.INITIAL)));
     List<ZoneKey> keys = List.of(new ZoneKey(addition.key(), 0, Hash.ZERO, false));
     zones.add(
         createZone(
-            addition.zone(), ZoneState.Snapshot.createInitial(keys, zones.size() + 1, openHeight)));
+            addition.zone(),
+            ZoneRecord.Snapshot.createInitial(keys, zones.size() + 1, openHeight)));
   }
 
   private boolean checkAttestation(Attestation attestation) {
@@ -448,10 +449,10 @@ public final class Contract {
   }
 
   private void applyBooks(BlockHeader header, Books books) {
-    ZoneState zone = zones.get(header.zone());
+    ZoneRecord zone = zones.get(header.zone());
     for (int peer = 0; peer < zones.size(); peer++) {
       pool.addDebt(zone.zone, peer, zone.links.get(peer).raiseSent(books.getPeer(peer)));
-      Link incoming = zones.get(peer).links.get(zone.zone);
+      NettedLink incoming = zones.get(peer).links.get(zone.zone);
       if (!rules.isBeforeV3()) {
         creditRanges.addRange(
             peer,
@@ -467,7 +468,7 @@ public final class Contract {
     events.add(new LedgerEvent.BooksSettled(zone.zone, header.height()));
   }
 
-  private boolean checkLastBooks(ZoneState zone, Instruction.Settlement settlement) {
+  private boolean checkLastBooks(ZoneRecord zone, Instruction.Settlement settlement) {
     if (!check(settlement)) {
       return false;
     }
@@ -483,7 +484,7 @@ public final class Contract {
     zones.get(settlement.zone()).exits.extendWindows(genesis.challengeWindow());
   }
 
-  private static boolean checkWithdrawal(ZoneState zone, Debit debit) {
+  private static boolean checkWithdrawal(ZoneRecord zone, Debit debit) {
     if (zone.withdrawals.findHeight(debit.linkSequence()) > 0) {
       return false;
     }
@@ -496,8 +497,8 @@ public final class Contract {
     events.add(new LedgerEvent.WithdrawalAccepted(debit.sender().zone(), debit.linkSequence()));
   }
 
-  private boolean checkClose(ZoneState destination, Debit debit) {
-    Link link = zones.get(debit.sender().zone()).links.get(destination.zone);
+  private boolean checkClose(ZoneRecord destination, Debit debit) {
+    NettedLink link = zones.get(debit.sender().zone()).links.get(destination.zone);
     if (debit.linkSequence() <= link.getTotals().receivedCount()
         || !destination.authority.acceptsCloseRequest()) {
       return false;
@@ -507,7 +508,7 @@ public final class Contract {
   }
 
   /** A challenge has a deadline, so its usable part counts without the rest. An exit has none. */
-  private boolean checkDispute(ZoneState zone, Dispute dispute) {
+  private boolean checkDispute(ZoneRecord zone, Dispute dispute) {
     if (zone.exits.contains(dispute.channel().key())) {
       Dispute usable = retainUsable(dispute);
       if (zone.exits.check(usable) || deliveries.checkUnsettledDebits(usable.debits())) {
@@ -525,11 +526,11 @@ public final class Contract {
    * @param hasBacklog true if proven debits, which lower payouts in the fallback, are not recorded
    */
   private void makePayouts(List<Integer> fallbackZones, boolean hasBacklog) {
-    Deque<ZoneState> candidates = new ArrayDeque<>(zones);
+    Deque<ZoneRecord> candidates = new ArrayDeque<>(zones);
     candidates.removeIf(zone -> hasBacklog && zone.authority.isInFallback());
     int payoutCount = 0;
     while (!candidates.isEmpty() && payoutCount < MAX_PAYOUTS_PER_BLOCK) {
-      ZoneState zone = candidates.removeFirst();
+      ZoneRecord zone = candidates.removeFirst();
       PayoutQueue.Payout payout = zone.payouts.peek();
       if (payout != null && pool.tryPayOut(zone.zone, payout.amount(), fallbackZones)) {
         accounts.credit(payout.id().account(), payout.amount());

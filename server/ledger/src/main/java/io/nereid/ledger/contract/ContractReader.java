@@ -60,7 +60,7 @@ public final class ContractReader {
   }
 
   public @Nullable WithdrawalView findWithdrawal(int zone, long linkSequence) {
-    ZoneState state = getZone(zone);
+    ZoneRecord state = getZone(zone);
     long includedAt = state.withdrawals.findHeight(linkSequence);
     return includedAt == 0
         ? null
@@ -91,7 +91,7 @@ public final class ContractReader {
    * count for one fallback window, so that a faulty watchtower cannot stop a payout for good.
    */
   public @Nullable Address findExitToHold(int zone, int index) {
-    ZoneState state = getZone(zone);
+    ZoneRecord state = getZone(zone);
     Exits.Exit exit = state.exits.get(index);
     Address channel = new Address(zone, exit.owner());
     long dueAt =
@@ -154,7 +154,7 @@ public final class ContractReader {
    * channel}. Without an exit it needs only its newest receipt, which lets its owner file one.
    */
   public long findMinReceiptHeight(Address channel) {
-    ZoneState zone = getZone(channel.zone());
+    ZoneRecord zone = getZone(channel.zone());
     if (hasExit(channel)) {
       return zone.exits.findMinReceiptHeight(channel.key());
     }
@@ -173,8 +173,8 @@ public final class ContractReader {
    * payee's zone hold it.
    */
   public boolean isDelivered(Hash id, int senderZone, int recipientZone, long linkSequence) {
-    ZoneState recipient = getZone(recipientZone);
-    Link link = getZone(senderZone).links.get(recipientZone);
+    ZoneRecord recipient = getZone(recipientZone);
+    NettedLink link = getZone(senderZone).links.get(recipientZone);
     if (linkSequence <= link.getTotals().receivedCount()) {
       return recipient.authority.isFrozen();
     }
@@ -193,11 +193,11 @@ public final class ContractReader {
   }
 
   public CursorView getCursors(int zone) {
-    ZoneState state = getZone(zone);
+    ZoneRecord state = getZone(zone);
     List<CursorView.Link> links = new ArrayList<>();
-    for (ZoneState peer : contract.zones) {
-      Link outgoing = state.links.get(peer.zone);
-      Link incoming = peer.links.get(zone);
+    for (ZoneRecord peer : contract.zones) {
+      NettedLink outgoing = state.links.get(peer.zone);
+      NettedLink incoming = peer.links.get(zone);
       LinkTotals sent = outgoing.getTotals();
       LinkTotals received = incoming.getTotals();
       links.add(
@@ -215,7 +215,7 @@ public final class ContractReader {
     return new CursorView(zone, contract.getHeight(), state.withdrawals.getNextSequence(), links);
   }
 
-  private ZoneState getZone(int zone) {
+  private ZoneRecord getZone(int zone) {
     return contract.zones.get((int) Ranges.require("zone", zone, 0, getZoneCount() - 1));
   }
 }

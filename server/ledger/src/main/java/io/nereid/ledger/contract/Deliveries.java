@@ -40,7 +40,7 @@ final class Deliveries {
   }
 
   private final Rules rules;
-  private final List<ZoneState> zones;
+  private final List<ZoneRecord> zones;
   private final Pool pool;
   private final CreditRanges creditRanges;
   private final List<LedgerEvent> events;
@@ -57,7 +57,7 @@ final class Deliveries {
 
   Deliveries(
       Rules rules,
-      List<ZoneState> zones,
+      List<ZoneRecord> zones,
       Pool pool,
       CreditRanges creditRanges,
       List<LedgerEvent> events,
@@ -164,7 +164,7 @@ final class Deliveries {
   void addWitnessed(Instruction.Payment payment) {
     Instruction.Debit debit = payment.debit();
     if (canInferCredit(payment)) {
-      ZoneState recipient = getRecipient(debit);
+      ZoneRecord recipient = getRecipient(debit);
       Provenance block =
           new Provenance(
               recipient.zone,
@@ -182,7 +182,7 @@ final class Deliveries {
    */
   private boolean canInferCredit(Instruction.Payment payment) {
     Instruction.Debit debit = payment.debit();
-    ZoneState recipient = getRecipient(debit);
+    ZoneRecord recipient = getRecipient(debit);
     if (payment.creditBlock() != null || !recipient.authority.isInFallback()) {
       return false;
     }
@@ -225,8 +225,8 @@ final class Deliveries {
 
   /** Rejects while the books of {@code zone} hold a credit that has not become a debt to it. */
   void requireNettedCredits(int zone) {
-    for (ZoneState sender : zones) {
-      Link link = sender.links.get(zone);
+    for (ZoneRecord sender : zones) {
+      NettedLink link = sender.links.get(zone);
       if (link.getNettedCount() < link.getTotals().receivedCount()) {
         throw new ClaimRejectedException(
             "zone %d has credited %d transfers from zone %d, but only %d are netted",
@@ -265,8 +265,8 @@ final class Deliveries {
   /** Ends block {@code height}, after the debts have been settled and before the payouts. */
   void deliverPayments(long height, int window) {
     int limit = MAX_DELIVERIES_PER_BLOCK;
-    for (ZoneState sender : zones) {
-      for (ZoneState recipient : zones) {
+    for (ZoneRecord sender : zones) {
+      for (ZoneRecord recipient : zones) {
         limit -=
             sender.zone == recipient.zone
                 ? deliverWithinZone(sender, limit)
@@ -284,7 +284,7 @@ final class Deliveries {
    * exit.
    */
   private static void requestCloseIfOverdue(
-      Link link, ZoneState recipient, long height, int window) {
+      NettedLink link, ZoneRecord recipient, long height, int window) {
     if (link.hasUndelivered()
         && link.closeRequestedAt > recipient.authority.getBooks().ledgerHeight()
         && height - link.closeRequestedAt >= window / 2
@@ -293,7 +293,7 @@ final class Deliveries {
     }
   }
 
-  private int deliverWithinZone(ZoneState zone, int limit) {
+  private int deliverWithinZone(ZoneRecord zone, int limit) {
     Deque<Instruction.Debit> debits = sameZoneDebits.get(zone.zone);
     int count = 0;
     while (zone.authority.isFrozen() && count < limit && !debits.isEmpty()) {
@@ -306,8 +306,8 @@ final class Deliveries {
     return count;
   }
 
-  private int deliverOnLink(ZoneState sender, ZoneState recipient, long height, int limit) {
-    Link link = sender.links.get(recipient.zone);
+  private int deliverOnLink(ZoneRecord sender, ZoneRecord recipient, long height, int limit) {
+    NettedLink link = sender.links.get(recipient.zone);
     if (sender.authority.isSealed()
         && !recipient.authority.isSealed()
         && link.closeRequestedAt == 0) {
@@ -346,8 +346,8 @@ final class Deliveries {
   private void recordPayment(Instruction.Payment offered) {
     Instruction.Payment payment = removeFalseCredit(offered);
     Instruction.Debit debit = payment.debit();
-    ZoneState sender = getSender(debit);
-    ZoneState recipient = getRecipient(debit);
+    ZoneRecord sender = getSender(debit);
+    ZoneRecord recipient = getRecipient(debit);
     boolean isNew = recipient.incomes.find(debit) == null;
     recipient.incomes.addPayment(payment);
     sender.records.addDebit(debit);
@@ -366,7 +366,7 @@ final class Deliveries {
    */
   private Instruction.Payment removeFalseCredit(Instruction.Payment payment) {
     Instruction.Debit debit = payment.debit();
-    Link link = getLink(debit);
+    NettedLink link = getLink(debit);
     boolean isFalse =
         !rules.isBeforeV3()
             && link.isClosed(getRecipient(debit).authority.getBooks().ledgerHeight())
@@ -490,15 +490,15 @@ final class Deliveries {
     return deferred.get(debit.sender().zone());
   }
 
-  private Link getLink(Instruction.Debit debit) {
+  private NettedLink getLink(Instruction.Debit debit) {
     return getSender(debit).links.get(debit.recipient().zone());
   }
 
-  private ZoneState getSender(Instruction.Debit debit) {
+  private ZoneRecord getSender(Instruction.Debit debit) {
     return zones.get(debit.sender().zone());
   }
 
-  private ZoneState getRecipient(Instruction.Debit debit) {
+  private ZoneRecord getRecipient(Instruction.Debit debit) {
     return zones.get(debit.recipient().zone());
   }
 }

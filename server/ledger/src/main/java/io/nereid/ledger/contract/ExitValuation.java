@@ -29,7 +29,7 @@ final class ExitValuation {
           .thenComparing(Observation::getPosition)
           .thenComparing(Observation::fixesDebits);
 
-  private final ZoneState zone;
+  private final ZoneRecord zone;
   private final PublicKey owner;
   private final boolean approved;
   private final Incomes.Sums incomes;
@@ -50,7 +50,7 @@ final class ExitValuation {
    * @param approved false if there are none, or a key was retired after them
    */
   ExitValuation(
-      ZoneState zone,
+      ZoneRecord zone,
       PublicKey owner,
       List<Observation> observations,
       @Nullable Observation approval,

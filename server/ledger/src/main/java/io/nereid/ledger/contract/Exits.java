@@ -68,7 +68,7 @@ final class Exits {
 
   private static final Int128 MAX_PAYOUT = Int128.of(Long.MAX_VALUE);
 
-  private final ZoneState zone;
+  private final ZoneRecord zone;
   private final ExitList exits;
 
   /** The indices of the exits that wait for a payout or an approval after their windows. */
@@ -90,7 +90,7 @@ final class Exits {
   /** No open window ends, and the fallback pays nothing, before this time on the window clock. */
   private long minDueAt;
 
-  Exits(ZoneState zone, Snapshot snapshot, ExitList exits) {
+  Exits(ZoneRecord zone, Snapshot snapshot, ExitList exits) {
     this.zone = zone;
     this.exits = exits;
     this.unpaid = BitSet.valueOf(snapshot.unpaidBitmap.array());

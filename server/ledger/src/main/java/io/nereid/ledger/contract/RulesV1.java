@@ -14,12 +14,12 @@ import java.util.Objects;
  * before it produces a block.
  */
 final class RulesV1 {
-  private final List<ZoneState> zones;
+  private final List<ZoneRecord> zones;
   private final Pool pool;
   private final List<LedgerEvent> events;
   private final Map<Address, EvidenceV1> evidence = new LinkedHashMap<>();
 
-  RulesV1(List<ZoneState> zones, Pool pool, List<LedgerEvent> events) {
+  RulesV1(List<ZoneRecord> zones, Pool pool, List<LedgerEvent> events) {
     this.zones = zones;
     this.pool = pool;
     this.events = events;
@@ -27,7 +27,7 @@ final class RulesV1 {
 
   void applyDispute(Instruction.DisputeV1 dispute, long height) {
     Address channel = dispute.channel();
-    ZoneState zone = zones.get(channel.zone());
+    ZoneRecord zone = zones.get(channel.zone());
     EvidenceV1 merged = evidence.getOrDefault(channel, EvidenceV1.NONE);
     for (Instruction.ObservationV1 observation : dispute.observations()) {
       if (zone.authority.isUsable(observation.provenance())) {
@@ -47,7 +47,7 @@ final class RulesV1 {
   }
 
   void applyReclaim(Instruction.Debit debit) {
-    ZoneState source = zones.get(debit.sender().zone());
+    ZoneRecord source = zones.get(debit.sender().zone());
     int destination = debit.recipient().zone();
     source.links.get(destination).recordReclaim(debit);
     pool.addDebt(destination, source.zone, Int128.of(debit.amount()));

@@ -59,7 +59,7 @@ public final class GrantOrders {
   private final SequencedMap<Record, Request> urgent = new LinkedHashMap<>();
 
   private final Deque<Request> others = new ArrayDeque<>();
-  private final Map<Request, Verifier.Check> roundChecks = new LinkedHashMap<>();
+  private final Map<Request, RoundVerifier.Check> roundChecks = new LinkedHashMap<>();
 
   /** The verified devices whose keys are not revoked. */
   private final Deque<Request> checkedDevices = new ArrayDeque<>();
@@ -121,7 +121,7 @@ public final class GrantOrders {
     return !urgent.isEmpty() || !others.isEmpty() || !checkedDevices.isEmpty();
   }
 
-  void startRound(Verifier verifier) {
+  void startRound(RoundVerifier verifier) {
     while (!others.isEmpty() && roundChecks.size() < MAX_PER_ROUND) {
       Request request = others.remove();
       roundChecks.put(request, verifier.addCheck(1, request.order::addTo));

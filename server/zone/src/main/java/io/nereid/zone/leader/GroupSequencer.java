@@ -36,7 +36,7 @@ final class GroupSequencer {
   private final EventLoop loop;
   private final BatchLog log;
   private final Inbox calls;
-  private final Verifier verifier;
+  private final RoundVerifier verifier;
   private final List<Sequencer> zones = new ArrayList<>();
   private long nextStartNanos;
   private long meanCommitNanos;
@@ -52,7 +52,7 @@ final class GroupSequencer {
     this.calls = calls;
     this.loop = loop;
     this.log = log;
-    verifier = new Verifier(loop);
+    verifier = new RoundVerifier(loop);
     nextStartNanos = loop.nanoTime();
     loop.scheduleRepeating(Sequencer.CONFIRMATION_DELAY, () -> zones.forEach(this::wake));
   }

@@ -15,7 +15,7 @@ import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.zone.state.Block;
 import io.nereid.zone.state.Decision;
-import io.nereid.zone.state.ZoneSnapshot;
+import io.nereid.zone.state.StateSnapshot;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
@@ -64,7 +64,7 @@ public final class Leader {
   private @Nullable ApiError stopError;
 
   /** Awaits its block's release. An upload that has started outlives the term. */
-  private @Nullable ZoneSnapshot unreleasedSnapshot;
+  private @Nullable StateSnapshot unreleasedSnapshot;
 
   /**
    * Starts to lead. {@code groupLeader} proposes a batch, and {@link #applyProposal} follows its
@@ -298,7 +298,7 @@ public final class Leader {
     long entriesPerUpload = context.options().entriesPerUpload();
     long uploadCount = machine.getState().getEntryCount() / entriesPerUpload;
     // A rebuild accepts a snapshot only if a signed digest follows it, as one does a checkpoint.
-    ZoneSnapshot snapshot =
+    StateSnapshot snapshot =
         isUploadDue && !uploading && machine.startsEpoch(proposal.batch())
             ? machine.takeSnapshot()
             : null;
@@ -356,7 +356,7 @@ public final class Leader {
     sequencer.wake();
   }
 
-  private void uploadSnapshot(ZoneSnapshot snapshot) {
+  private void uploadSnapshot(StateSnapshot snapshot) {
     isUploadDue = false;
     uploading = true;
     unreleasedSnapshot = snapshot;

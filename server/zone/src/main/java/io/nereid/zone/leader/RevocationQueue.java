@@ -27,7 +27,7 @@ final class RevocationQueue {
   private final RevokedDelegates revoked;
   private final Runnable onInput;
   private final Deque<Order> queue = new ArrayDeque<>();
-  private final Map<Order, Verifier.Check> roundChecks = new LinkedHashMap<>();
+  private final Map<Order, RoundVerifier.Check> roundChecks = new LinkedHashMap<>();
 
   /** The orders in batches that are not released yet, oldest first. */
   private final Deque<Order> proposed = new ArrayDeque<>();
@@ -59,7 +59,7 @@ final class RevocationQueue {
     return !queue.isEmpty();
   }
 
-  void startRound(Verifier verifier) {
+  void startRound(RoundVerifier verifier) {
     while (!queue.isEmpty() && roundChecks.size() < MAX_PER_ROUND) {
       Order order = queue.remove();
       roundChecks.put(order, verifier.addCheck(1, order.revocation::addTo));

@@ -14,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The inputs of one zone's batch, while the {@link Verifier} checks their signatures and proofs.
+ * The inputs of one zone's batch, while the {@link RoundVerifier} checks their signatures and
+ * proofs.
  */
 final class Round {
   /** Of each kind of segment. */
@@ -26,7 +27,7 @@ final class Round {
 
   private final int zone;
   private final KeyRegistry registry;
-  private final Verifier verifier;
+  private final RoundVerifier verifier;
 
   /** For each input, what passes it on or reports its failure. */
   private final List<Runnable> completions = new ArrayList<>();
@@ -37,7 +38,7 @@ final class Round {
   private int confirmedCount;
   private long segmentBytes;
 
-  Round(int zone, KeyRegistry registry, Verifier verifier) {
+  Round(int zone, KeyRegistry registry, RoundVerifier verifier) {
     this.zone = zone;
     this.registry = registry;
     this.verifier = verifier;
@@ -66,9 +67,9 @@ final class Round {
     requestCount += signatureCount;
     takenRequestCount++;
     Submission submission = request.submission;
-    Verifier.Check check =
+    RoundVerifier.Check check =
         verifier.addCheck(signatureCount, batch -> collectSubmission(submission, batch));
-    Verifier.Check recipient = verifier.addKeyCheck(request.terms().recipient().key());
+    RoundVerifier.Check recipient = verifier.addKeyCheck(request.terms().recipient().key());
     completions.add(
         () -> {
           if (check.isValid()) {
@@ -84,8 +85,8 @@ final class Round {
     arrivedCount += segment.transfers().size();
     segmentBytes += SegmentSizes.estimateBytes(segment);
     int peer = link.getPeer();
-    Verifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
-    Verifier.Check body =
+    RoundVerifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
+    RoundVerifier.Check body =
         verifier.addCheck(segment.transfers().size(), batch -> collectDebits(peer, segment, batch));
     int rejectionCount = link.getArrivalRejectionCount();
     completions.add(
@@ -106,8 +107,8 @@ final class Round {
     confirmedCount += segment.credits().size();
     segmentBytes += SegmentSizes.estimateBytes(segment);
     int peer = link.getPeer();
-    Verifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
-    Verifier.Check body =
+    RoundVerifier.Check header = verifier.addHeaderCheck(registry, peer, segment.block());
+    RoundVerifier.Check body =
         verifier.addCheck(
             0, _ -> SegmentSizes.requireAcceptable(SegmentSizes.estimateBytes(segment)));
     int rejectionCount = link.getConfirmationRejectionCount();

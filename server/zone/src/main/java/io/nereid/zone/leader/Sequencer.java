@@ -138,7 +138,7 @@ final class Sequencer {
   }
 
   /** Adds the waiting transfers to the next round, and their signatures to {@code verifier}. */
-  void collectInputs(Verifier verifier) {
+  void collectInputs(RoundVerifier verifier) {
     if (isAwaitingFirstRelease()) {
       return;
     }
@@ -150,7 +150,7 @@ final class Sequencer {
   }
 
   /** Takes the round's last inputs. */
-  void closeRound(Verifier verifier) {
+  void closeRound(RoundVerifier verifier) {
     lastStartNanos = loop.nanoTime();
     collectInputs(verifier);
     closedRound = round;

@@ -13,7 +13,7 @@ import io.nereid.zone.replica.MoveRecord.Handover;
 import io.nereid.zone.replica.MoveRecord.Phase;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ChainHead;
-import io.nereid.zone.state.ZoneSnapshot;
+import io.nereid.zone.state.StateSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ final class LoggedZone {
     this.firstZone = firstZone;
     this.logGeneration = logGeneration;
     if (hasInitialState) {
-      loadState(ZoneSnapshot.createInitial(context.genesis(), context.getZone()));
+      loadState(StateSnapshot.createInitial(context.genesis(), context.getZone()));
     }
   }
 
@@ -86,7 +86,7 @@ final class LoggedZone {
     loadedChunks.add(chunk.chunk().array());
     if (loadedChunks.size() == chunk.count()) {
       // A snapshot of the partly loaded state may still be reading the original arrays.
-      loadState(ZoneSnapshot.fromChunks(loadedChunks.stream().map(byte[]::clone).iterator()));
+      loadState(StateSnapshot.fromChunks(loadedChunks.stream().map(byte[]::clone).iterator()));
       loadedChunks.clear();
     }
   }
@@ -192,7 +192,7 @@ final class LoggedZone {
           copy == null ? List.copyOf(loadedChunks) : copy.toChunks(),
           () -> {});
     }
-    ZoneSnapshot snapshot = machine.takeSnapshot();
+    StateSnapshot snapshot = machine.takeSnapshot();
     return new GroupSnapshot.Part(
         zone,
         generation,
@@ -219,7 +219,7 @@ final class LoggedZone {
     generation = header.generation();
     move = header.move();
     if (header.stage() == GroupSnapshot.Stage.RUNNING) {
-      requireOwnNetwork(loadState(ZoneSnapshot.fromChunks(chunks.iterator())).getEpochHeader());
+      requireOwnNetwork(loadState(StateSnapshot.fromChunks(chunks.iterator())).getEpochHeader());
     } else if (header.stage() == GroupSnapshot.Stage.COPYING) {
       copy = ZoneCopy.fromChunks(context.env().loop(), chunks, createMachineFactory());
     } else {
@@ -244,13 +244,13 @@ final class LoggedZone {
     }
   }
 
-  private ZoneStateMachine loadState(ZoneSnapshot snapshot) {
+  private ZoneStateMachine loadState(StateSnapshot snapshot) {
     machine = createMachineFactory().apply(snapshot);
     return machine;
   }
 
   /** The result may run on any thread. */
-  private Function<ZoneSnapshot, ZoneStateMachine> createMachineFactory() {
+  private Function<StateSnapshot, ZoneStateMachine> createMachineFactory() {
     int zone = context.getZone();
     int keyGeneration = generation;
     long slotSeed = context.env().loop().getRandom().nextLong();

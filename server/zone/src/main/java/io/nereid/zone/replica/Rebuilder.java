@@ -7,7 +7,7 @@ import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.ChainHead;
-import io.nereid.zone.state.ZoneSnapshot;
+import io.nereid.zone.state.StateSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.time.Duration;
 import java.util.List;
@@ -93,10 +93,10 @@ final class Rebuilder {
       long slotSeed = loop.getRandom().nextLong();
       runStep(
           () -> {
-            ZoneSnapshot snapshot =
+            StateSnapshot snapshot =
                 snapshotHeight == 0
-                    ? ZoneSnapshot.createInitial(context.genesis(), context.getZone())
-                    : ZoneSnapshot.fromChunks(chunks.iterator());
+                    ? StateSnapshot.createInitial(context.genesis(), context.getZone())
+                    : StateSnapshot.fromChunks(chunks.iterator());
             machine =
                 new ZoneStateMachine(
                     context.genesis(), context.getZone(), generation, snapshot, slotSeed);

@@ -6,7 +6,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
-import io.nereid.zone.state.ZoneSnapshot;
+import io.nereid.zone.state.StateSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class ZoneCopy {
   private static final Codec<MoveStep> STEP = Codec.of(MoveStep.class);
 
   private final EventLoop loop;
-  private final Function<ZoneSnapshot, ZoneStateMachine> createMachine;
+  private final Function<StateSnapshot, ZoneStateMachine> createMachine;
   private final MoveStep.StartCopy start;
   private final List<MoveStep> steps = new ArrayList<>();
   private final Queue<MoveStep> unreplayed = new ConcurrentLinkedQueue<>();
@@ -53,7 +53,7 @@ final class ZoneCopy {
   ZoneCopy(
       EventLoop loop,
       MoveStep.StartCopy start,
-      Function<ZoneSnapshot, ZoneStateMachine> createMachine) {
+      Function<StateSnapshot, ZoneStateMachine> createMachine) {
     this.loop = loop;
     this.createMachine = createMachine;
     this.start = start;
@@ -62,7 +62,9 @@ final class ZoneCopy {
   }
 
   static ZoneCopy fromChunks(
-      EventLoop loop, List<byte[]> chunks, Function<ZoneSnapshot, ZoneStateMachine> createMachine) {
+      EventLoop loop,
+      List<byte[]> chunks,
+      Function<StateSnapshot, ZoneStateMachine> createMachine) {
     ZoneCopy copy =
         new ZoneCopy(loop, (MoveStep.StartCopy) STEP.decode(chunks.getFirst()), createMachine);
     chunks.stream().skip(1).map(STEP::decode).forEach(copy::addStep);
@@ -72,7 +74,7 @@ final class ZoneCopy {
   /** Returns a view that encodes a step each time that it is read, on any thread. */
   List<byte[]> toChunks() {
     List<MoveStep> current = List.copyOf(steps);
-    return ZoneSnapshot.createLazyList(current.size(), index -> STEP.encode(current.get(index)));
+    return StateSnapshot.createLazyList(current.size(), index -> STEP.encode(current.get(index)));
   }
 
   Hash computeDigest() {
@@ -153,7 +155,7 @@ final class ZoneCopy {
       // The machine writes to its pages, and the log's snapshots read the original.
       chunks.add(chunk.array().clone());
       if (chunks.size() == start.chunkCount()) {
-        machine = createMachine.apply(ZoneSnapshot.fromChunks(chunks.iterator()));
+        machine = createMachine.apply(StateSnapshot.fromChunks(chunks.iterator()));
         chunks.clear();
       }
     } else if (step instanceof MoveStep.BlockPart part) {

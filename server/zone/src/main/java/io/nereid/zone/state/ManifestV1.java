@@ -7,7 +7,7 @@ import io.nereid.protocol.ledger.SignedLedgerHeader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The frozen layout of a {@link ZoneSnapshot.Manifest} of the first release. */
+/** The frozen layout of a {@link StateSnapshot.Manifest} of the first release. */
 record ManifestV1(
     ChainHead head,
     long entryCount,
@@ -22,14 +22,14 @@ record ManifestV1(
     int unreleasedBlockCount) {
   record Link(long confirmedCount, long reclaimedCount) {}
 
-  ZoneSnapshot.Manifest toManifest() {
+  StateSnapshot.Manifest toManifest() {
     List<ZoneState.LinkProgress> progress =
         links.stream()
             .map(
                 link ->
                     new ZoneState.LinkProgress(link.confirmedCount, link.reclaimedCount, 0, false))
             .toList();
-    return new ZoneSnapshot.Manifest(
+    return new StateSnapshot.Manifest(
         ExecutionRules.V1.getVersion(),
         new ZoneState.Summary(
             head, entryCount, debitCount, channelCount, books, progress, outflowMinima),

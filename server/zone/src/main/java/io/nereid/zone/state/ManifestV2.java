@@ -5,7 +5,7 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import org.jspecify.annotations.Nullable;
 
-/** The frozen layout of a {@link ZoneSnapshot.Manifest} of the second and third releases. */
+/** The frozen layout of a {@link StateSnapshot.Manifest} of the second and third releases. */
 record ManifestV2(
     int rulesVersion,
     ZoneState.Summary summary,
@@ -13,8 +13,8 @@ record ManifestV2(
     Int128 netDebitCap,
     @Nullable SignedLedgerHeader epochHeader,
     int unreleasedBlockCount) {
-  ZoneSnapshot.Manifest toManifest() {
-    return new ZoneSnapshot.Manifest(
+  StateSnapshot.Manifest toManifest() {
+    return new StateSnapshot.Manifest(
         rulesVersion, summary, titleSeed, netDebitCap, epochHeader, unreleasedBlockCount, 0);
   }
 }

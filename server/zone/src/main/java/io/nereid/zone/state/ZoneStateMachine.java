@@ -76,7 +76,7 @@ public final class ZoneStateMachine {
 
   /** Resumes from {@code snapshot}. {@code slotSeed} is a local secret that affects no output. */
   public ZoneStateMachine(
-      Genesis genesis, int zone, int generation, ZoneSnapshot snapshot, long slotSeed) {
+      Genesis genesis, int zone, int generation, StateSnapshot snapshot, long slotSeed) {
     this.generation = generation;
     minimumWithdrawal = genesis.minimumWithdrawal();
     blockIntervalMillis = genesis.blockIntervalMillis();
@@ -298,10 +298,10 @@ public final class ZoneStateMachine {
         block.header().sign(zoneKey), (Entry.Checkpoint) block.entries().getFirst());
   }
 
-  public ZoneSnapshot takeSnapshot() {
+  public StateSnapshot takeSnapshot() {
     List<Supplier<byte[]>> grantChunks = state.grants.takeSnapshot();
-    return new ZoneSnapshot(
-        new ZoneSnapshot.Manifest(
+    return new StateSnapshot(
+        new StateSnapshot.Manifest(
             state.getRules().getVersion(),
             state.toSummary(),
             titleSeed,

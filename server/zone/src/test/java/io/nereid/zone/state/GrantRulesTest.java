@@ -61,17 +61,17 @@ class GrantRulesTest {
   void checkReplayAndSnapshot() {
     ZoneStateMachine replayed =
         new ZoneStateMachine(
-            ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.createInitial(ZoneFixture.GENESIS, 0), 2);
+            ZoneFixture.GENESIS, 0, 0, StateSnapshot.createInitial(ZoneFixture.GENESIS, 0), 2);
     zone.blocks.forEach(block -> replayed.replay(block.getBlock()));
     assertThat(replayed.getState().computeDigest())
         .isEqualTo(zone.machine.getState().computeDigest());
-    try (ZoneSnapshot snapshot = zone.machine.takeSnapshot()) {
+    try (StateSnapshot snapshot = zone.machine.takeSnapshot()) {
       ZoneStateMachine restored =
           new ZoneStateMachine(
               ZoneFixture.GENESIS,
               0,
               0,
-              ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()),
+              StateSnapshot.fromChunks(snapshot.toChunks().iterator()),
               3);
       assertThat(restored.computeDigest()).isEqualTo(zone.machine.computeDigest());
       assertThat(restored.getState().getGrants(alice.address.key())).isEqualTo(getRow());
@@ -352,7 +352,7 @@ class GrantRulesTest {
     Hash digest = state.computeDigest();
     Hash fingerprint = state.computeFingerprint();
     ChannelGrants row = getRow();
-    try (ZoneSnapshot snapshot = zone.machine.takeSnapshot()) {
+    try (StateSnapshot snapshot = zone.machine.takeSnapshot()) {
       state.grants.update(
           0, it -> it.withDebit(signAs(phone, alice.sign(shop.address, 1)).terms(), zone.time));
 
@@ -363,7 +363,7 @@ class GrantRulesTest {
               ZoneFixture.GENESIS,
               0,
               0,
-              ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()),
+              StateSnapshot.fromChunks(snapshot.toChunks().iterator()),
               3);
     }
     assertThat(getRow()).isEqualTo(row);

@@ -86,7 +86,7 @@ final class ZoneFixture {
   ZoneFixture(int zone) {
     this.zone = zone;
     random = new Random(100 + zone);
-    machine = new ZoneStateMachine(GENESIS, zone, 0, ZoneSnapshot.createInitial(GENESIS, zone), 1);
+    machine = new ZoneStateMachine(GENESIS, zone, 0, StateSnapshot.createInitial(GENESIS, zone), 1);
   }
 
   Owner createOwner(long deposit) {

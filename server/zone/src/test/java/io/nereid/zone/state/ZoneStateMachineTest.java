@@ -225,7 +225,7 @@ class ZoneStateMachineTest {
             .toArray(LedgerEvent[]::new);
     home.consumeLedgerBlock(deposits);
     home.submit(alice.sign(bob.address, 20_000));
-    ZoneSnapshot snapshot = home.machine.takeSnapshot();
+    StateSnapshot snapshot = home.machine.takeSnapshot();
     List<Bytes> chunks = toBytes(snapshot);
     payAway(5);
     home.submit(alice.sign(bob.address, 7));
@@ -233,7 +233,11 @@ class ZoneStateMachineTest {
 
     ZoneStateMachine rebuilt =
         new ZoneStateMachine(
-            ZoneFixture.GENESIS, 0, 0, ZoneSnapshot.fromChunks(snapshot.toChunks().iterator()), 99);
+            ZoneFixture.GENESIS,
+            0,
+            0,
+            StateSnapshot.fromChunks(snapshot.toChunks().iterator()),
+            99);
     assertThat(toBytes(rebuilt.takeSnapshot())).isEqualTo(chunks);
     home.blocks
         .subList((int) snapshot.getHeight(), home.blocks.size())
@@ -267,7 +271,7 @@ class ZoneStateMachineTest {
     return home.blocks.getLast().extractDebitSegments().get(1);
   }
 
-  private static List<Bytes> toBytes(ZoneSnapshot snapshot) {
+  private static List<Bytes> toBytes(StateSnapshot snapshot) {
     return snapshot.toChunks().stream().map(Bytes::new).toList();
   }
 }

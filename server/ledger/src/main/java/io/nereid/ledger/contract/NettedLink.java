@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * The transfers from one zone to another: what each zone's books show, and what claims prove beyond
  * them. Each link sequence is netted once, and is received or delivered once.
  */
-final class Link {
+final class NettedLink {
   record NettedDebit(long linkSequence, long amount) {}
 
   record Snapshot(
@@ -69,7 +69,7 @@ final class Link {
   /** The ledger block that told the recipient to close the link, or 0. */
   long closeRequestedAt;
 
-  Link(Snapshot snapshot) {
+  NettedLink(Snapshot snapshot) {
     totals = snapshot.totals;
     nettedAmount = snapshot.nettedAmount;
     netted = new SequenceSet(snapshot.netted);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The contract is ahead of the log while a block commits, and this copy may have been deposed.
  * So whatever is read from it leaves through {@link #runWhenCommitted}. Owned by the event loop.
  */
-final class Leader {
+final class LedgerLeader {
   private static final int MAX_WAITERS = 8_192;
   private static final int MAX_WAITING_TRANSFERS = 65_536;
   private static final int MAX_WAITING_ZONE_BYTES = 64 << 20;
@@ -55,7 +55,7 @@ final class Leader {
   private boolean isDeposed;
 
   /** Every block that earlier leaders committed must be durable in {@code chain}. */
-  Leader(
+  LedgerLeader(
       EventLoop loop,
       Chain chain,
       Genesis genesis,

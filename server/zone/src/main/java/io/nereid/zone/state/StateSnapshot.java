@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A state machine's state at one moment. Taking one is cheap, since it shares the machine's channel
  * pages, but it grows with every changed channel until it is closed.
  */
-public final class ZoneSnapshot implements AutoCloseable {
+public final class StateSnapshot implements AutoCloseable {
   private static final Codec<Manifest> MANIFEST =
       Codec.of(Manifest.class)
           .withVersion(
@@ -59,7 +59,7 @@ public final class ZoneSnapshot implements AutoCloseable {
   final List<byte[]> channelPages;
   private final Runnable onClose;
 
-  ZoneSnapshot(
+  StateSnapshot(
       Manifest manifest,
       List<Entry.Refusal> refusals,
       List<Block> unreleasedBlocks,
@@ -74,7 +74,7 @@ public final class ZoneSnapshot implements AutoCloseable {
         pages::close);
   }
 
-  private ZoneSnapshot(
+  private StateSnapshot(
       Manifest manifest,
       List<Entry.Refusal> refusals,
       List<Block> unreleasedBlocks,
@@ -90,10 +90,10 @@ public final class ZoneSnapshot implements AutoCloseable {
   }
 
   /** Returns the state of {@code zone} before its first block. */
-  public static ZoneSnapshot createInitial(Genesis genesis, int zone) {
+  public static StateSnapshot createInitial(Genesis genesis, int zone) {
     // An added zone signs nothing before a ledger head has shown its bond.
     Int128 bond = Int128.of(zone < genesis.zones().size() ? genesis.zones().get(zone).bond() : 0);
-    return new ZoneSnapshot(
+    return new StateSnapshot(
         new Manifest(
             ExecutionRules.V1.getVersion(),
             ZoneState.createInitialSummary(genesis.zones().size()),
@@ -110,7 +110,7 @@ public final class ZoneSnapshot implements AutoCloseable {
   }
 
   /** The one machine that resumes from the result writes to the arrays of {@code chunks}. */
-  public static ZoneSnapshot fromChunks(Iterator<byte[]> chunks) {
+  public static StateSnapshot fromChunks(Iterator<byte[]> chunks) {
     Manifest manifest = MANIFEST.decode(chunks.next());
     List<Entry.Refusal> refusals = REFUSALS.decode(chunks.next());
     List<Block> blocks = new ArrayList<>();
@@ -137,7 +137,7 @@ public final class ZoneSnapshot implements AutoCloseable {
                     page, ChannelTable.ROWS_PER_PAGE * Channel.ROW_BYTES, "channel page")));
     int pageCount = Math.ceilDiv(manifest.summary.channelCount(), ChannelTable.ROWS_PER_PAGE);
     Ranges.require("channel page count", pages.size(), pageCount, pageCount);
-    return new ZoneSnapshot(manifest, refusals, blocks, grantChunks, pages, () -> {});
+    return new StateSnapshot(manifest, refusals, blocks, grantChunks, pages, () -> {});
   }
 
   public long getHeight() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies the signatures and proofs of a round together, for all of a group's zones. The next
  * round's may start while one round waits for its last. Owned by the event loop.
  */
-final class Verifier {
+final class RoundVerifier {
   /** Below this, the fixed cost of a signature batch outweighs the gain of another worker. */
   private static final int MIN_SIGNATURES_PER_TASK = 192;
 
@@ -85,7 +85,7 @@ final class Verifier {
 
   private TaskSet openTasks = new TaskSet();
 
-  Verifier(EventLoop loop) {
+  RoundVerifier(EventLoop loop) {
     this.loop = loop;
   }
 

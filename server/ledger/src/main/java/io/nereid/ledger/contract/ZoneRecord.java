@@ -14,11 +14,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** All that the contract records about one zone, except its money in the {@link Pool}. */
-final class ZoneState {
+final class ZoneRecord {
   /** Only a snapshot of format 3 has {@code incomes}. Later ones hold them in tables. */
   record Snapshot(
       ZoneAuthority.Snapshot authority,
-      List<Link.Snapshot> links,
+      List<NettedLink.Snapshot> links,
       List<Incomes.Income> incomes,
       Approvals.Snapshot approvals,
       Exits.Snapshot exits,
@@ -30,7 +30,7 @@ final class ZoneState {
     static Snapshot createInitial(List<ZoneKey> keys, int zoneCount, long registeredAt) {
       return new Snapshot(
           ZoneAuthority.Snapshot.createInitial(keys, registeredAt),
-          Collections.nCopies(zoneCount, Link.Snapshot.INITIAL),
+          Collections.nCopies(zoneCount, NettedLink.Snapshot.INITIAL),
           List.of(),
           Approvals.Snapshot.INITIAL,
           Exits.Snapshot.INITIAL,
@@ -47,7 +47,7 @@ final class ZoneState {
   final ZoneAuthority authority;
 
   /** The links from this zone, by recipient zone. */
-  final List<Link> links;
+  final List<NettedLink> links;
 
   final Incomes incomes;
   final Approvals approvals;
@@ -59,7 +59,7 @@ final class ZoneState {
   private Int128 withdrawalsPaid;
   private Int128 exitPayoutsPaid;
 
-  ZoneState(
+  ZoneRecord(
       int zone,
       Snapshot snapshot,
       Rules rules,
@@ -70,7 +70,10 @@ final class ZoneState {
     this.rules = rules;
     this.incomes = incomes;
     authority = new ZoneAuthority(zone, snapshot.authority);
-    links = snapshot.links.stream().map(Link::new).collect(Collectors.toCollection(ArrayList::new));
+    links =
+        snapshot.links.stream()
+            .map(NettedLink::new)
+            .collect(Collectors.toCollection(ArrayList::new));
     records = new ChannelRecords(accounts, tables);
     payouts = new PayoutQueue(snapshot.payouts);
     snapshot.incomes.forEach(income -> incomes.replaceIncome(zone, null, income));
@@ -85,7 +88,7 @@ final class ZoneState {
   Snapshot takeSnapshot() {
     return new Snapshot(
         authority.takeSnapshot(),
-        links.stream().map(Link::takeSnapshot).toList(),
+        links.stream().map(NettedLink::takeSnapshot).toList(),
         List.of(),
         approvals.takeSnapshot(),
         exits.takeSnapshot(),
