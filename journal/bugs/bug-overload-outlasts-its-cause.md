@@ -6,7 +6,7 @@
 [clients that ignore backpressure](../overload.md#recovery-counted-from-the-fall-of-the-offered-rate). The cluster benchmarks were not repeated.
 
 **Open: `hot-zone`.** On an idle machine of 32 cores, the neighbors' p99 was 343 ms against 100 (seed 829101), while `slow-server` and `slow-watchtower` passed. No recorded run of any
-build has [met that limit](../fairness.md): three JVMs and their compilers share one CPU. [One cause](bug-gradual-surge-widens-window.md) is fixed. `HotZoneIT` is expected to fail.
+build has [met that limit](../fairness.md): three JVMs and their compilers share one CPU. [One cause](bug-gradual-surge-widens-window.md) is fixed. `HotZoneIT` runs the scenario without that limit.
 
 **On a busy machine** the other two miss theirs as well. These runs had 7 cores of a machine with a load average of 35 to 90, and none broke P1 to P5.
 
