@@ -13,17 +13,23 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Every relative link in the README and in docs/ names an existing file and heading. */
+/** Every relative link in the manual and the journal names an existing file and heading. */
 class DocumentationLinksTest {
   private static final Path ROOT = Path.of("../..");
   private static final Pattern CODE = Pattern.compile("(?s)```.*?```|`[^`]*`");
-  private static final Pattern LINK = Pattern.compile("]\\(([^)\\s]+)\\)");
+
+  /** The target of an inline link, or of a link reference definition. */
+  private static final Pattern LINK = Pattern.compile("(?m)(?:]\\(|^\\[[^]\\n]*]: )([^)\\s]+)");
+
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)");
 
   static List<Path> listPages() throws IOException {
-    try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
-      return Stream.concat(Stream.of(ROOT.resolve("README.md")), files.sorted())
+    try (Stream<Path> topLevel = Files.list(ROOT);
+        Stream<Path> manual = Files.walk(ROOT.resolve("docs"));
+        Stream<Path> journal = Files.walk(ROOT.resolve("journal"))) {
+      return Stream.concat(topLevel, Stream.concat(manual, journal))
           .filter(file -> file.toString().endsWith(".md"))
+          .sorted()
           .toList();
     }
   }
