@@ -1,11 +1,13 @@
 package io.nereid.watchtower.index;
 
+import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.archive.ObjectStore;
 import io.nereid.watchtower.index.IndexKey.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +188,12 @@ public final class IndexView implements AutoCloseable {
 
   /** Returns the last entry of {@code key} whose sequence is at most {@code sequence}. */
   public @Nullable IndexEntry findFloor(IndexKey key, long sequence) {
-    for (EntrySource source : localSources) {
+    return findFloor(key, sequence, localSources);
+  }
+
+  private @Nullable IndexEntry findFloor(
+      IndexKey key, long sequence, List<EntrySource> selectedLocalSources) {
+    for (EntrySource source : selectedLocalSources) {
       IndexEntry entry = source.findFloor(key, sequence);
       if (entry != null) {
         return entry;
@@ -198,6 +205,37 @@ public final class IndexView implements AutoCloseable {
 
   public @Nullable IndexEntry findLast(IndexKey key) {
     return findFloor(key, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns how many local sources are newer than each run whose boundary satisfies {@code isOld}.
+   */
+  public int countRecentSources(Predicate<Bytes> isOld) {
+    return (int)
+        localSources.stream()
+            .takeWhile(it -> !(it instanceof Run run && isOld.test(run.getDescriptor().boundary())))
+            .count();
+  }
+
+  /**
+   * Like {@link #findLast}, but may instead return any entry that satisfies {@code isSufficient}.
+   * It searches the newest {@code recentSourceCount} sources from the oldest, which is the largest,
+   * so that one lookup mostly finds an old entry's successor.
+   */
+  public @Nullable IndexEntry findLastOrSufficient(
+      IndexKey key, int recentSourceCount, Predicate<IndexEntry> isSufficient) {
+    IndexEntry last = null;
+    for (int i = recentSourceCount - 1; i >= 0; i--) {
+      IndexEntry entry = localSources.get(i).findFloor(key, Long.MAX_VALUE);
+      if (entry != null && isSufficient.test(entry)) {
+        return entry;
+      }
+      last = entry == null ? last : entry;
+    }
+    return last != null
+        ? last
+        : findFloor(
+            key, Long.MAX_VALUE, localSources.subList(recentSourceCount, localSources.size()));
   }
 
   /**

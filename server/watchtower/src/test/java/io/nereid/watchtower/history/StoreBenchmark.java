@@ -28,6 +28,7 @@ import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.WatchtowerNode;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
+import io.nereid.watchtower.archive.DirectoryObjectStore;
 import io.nereid.watchtower.history.log.StoreOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +55,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -61,7 +63,8 @@ import org.slf4j.LoggerFactory;
  * threads and disks but without sockets, and reads payers' history. Arguments: an empty directory,
  * the recording (created if absent), the zone count, the group count, blocks per second per zone,
  * payments per second, history pages per second, seconds (the first half is warm-up), and channels
- * per zone.
+ * per zone. With the property {@code archives}, a short log moves to a shared archive. The property
+ * {@code outageSeconds} disconnects the last watchtower for that long before the warm-up ends.
  */
 final class StoreBenchmark {
   private static final int WATCHTOWER_COUNT = 3;
@@ -69,6 +72,10 @@ final class StoreBenchmark {
 
   /** As in a zone's leader. Latency still counts from the scheduled time. */
   private static final int MAX_UNRELEASED_BLOCKS = 16;
+
+  private static final boolean ARCHIVES = Boolean.getBoolean("archives");
+  private static final int OUTAGE_SECONDS = Integer.getInteger("outageSeconds", 0);
+  private static final int BLOCKS_PER_SNAPSHOT = 256;
 
   private record Subscription(NodeId node, int topicId) {}
 
@@ -89,8 +96,10 @@ final class StoreBenchmark {
   private final Histogram pageMicros = new ConcurrentHistogram(60_000_000, 2);
   private final LongAdder recordCount = new LongAdder();
   private final LongAdder failedPageCount = new LongAdder();
+  private final Map<NodeId, PrometheusMetrics> metrics = new ConcurrentHashMap<>();
   private final Path directory;
   private final Load load;
+  private volatile @Nullable NodeId disconnectedNode;
 
   private StoreBenchmark(Path directory, Load load) {
     this.directory = directory;
@@ -127,7 +136,14 @@ final class StoreBenchmark {
       if (round <= roundCount / 2) {
         scheduledNanos = Math.max(scheduledNanos, System.nanoTime() - intervalNanos);
       }
+      if (round == roundCount / 2 - OUTAGE_SECONDS * load.blockRate) {
+        disconnectedNode = NodeId.ofWatchtower(WATCHTOWER_COUNT - 1);
+      }
+      if (OUTAGE_SECONDS > 0 && round > roundCount / 2 && round % load.blockRate == 0) {
+        printCatchUp(round);
+      }
       if (round == roundCount / 2) {
+        disconnectedNode = null;
         System.out.println("measuring");
         initialCosts = measureCosts();
         releaseMicros.reset();
@@ -143,6 +159,33 @@ final class StoreBenchmark {
     printResults(initialCosts);
   }
 
+  private void printCatchUp(int round) {
+    NodeId node = NodeId.ofWatchtower(WATCHTOWER_COUNT - 1);
+    System.out.printf(
+        "behind by %.1f s; history lags %d MB; heap %d MB; release p99 so far %.1f ms%n",
+        (round - (double) sumMetric(node, "released_height") / load.zoneCount) / load.blockRate,
+        sumMetric(node, "history_lag_bytes") >> 20,
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
+        releaseMicros.getValueAtPercentile(99) / 1e3);
+  }
+
+  private long sumMetric(NodeId node, String name) {
+    StringBuilder text = new StringBuilder();
+    getLoop(node).runAndWait(() -> text.append(Objects.requireNonNull(metrics.get(node)).render()));
+    return text.toString()
+        .lines()
+        .filter(line -> line.startsWith("nereid_watchtower_" + name))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+
+  private StoreOptions createOptions() {
+    return ARCHIVES
+        ? new StoreOptions(1 << 20, 2 << 20, 192 << 20, 16 << 20, 8, 80L << 30)
+            .withSharedArchive(new DirectoryObjectStore(new LocalDisk(directory.resolve("bucket"))))
+        : StoreOptions.DEFAULT;
+  }
+
   private void startNodes(Genesis genesis, SigningKey ledgerKey) {
     Topology topology = Topologies.create(load.zoneCount, WATCHTOWER_COUNT);
     startNode(
@@ -156,7 +199,7 @@ final class StoreBenchmark {
                   createAcceptorEnvironment(node),
                   genesis,
                   topology,
-                  StoreOptions.DEFAULT,
+                  createOptions(),
                   WatchtowerCredentials.create(
                       genesis.computeNetworkId(),
                       ledgerKey,
@@ -196,6 +239,12 @@ final class StoreBenchmark {
   }
 
   private void printResults(Map<String, Long> initialCosts) {
+    for (int index = 0; ARCHIVES && index < WATCHTOWER_COUNT; index++) {
+      NodeId node = NodeId.ofWatchtower(index);
+      System.out.printf(
+          "%s has trimmed %d of %d MB%n",
+          node, sumMetric(node, "trimmed_log_bytes") >> 20, sumMetric(node, "log_bytes") >> 20);
+    }
     System.out.printf(
         "release p50 %.1f ms, p99 %.1f ms, max %.1f ms%n"
             + "history p50 %.1f ms, p99 %.1f ms; %d pages with %d records, %d failed%n"
@@ -291,6 +340,9 @@ final class StoreBenchmark {
     private void recordRelease(long height) {
       for (; releasedHeight < height; releasedHeight++) {
         blockPermits.release();
+        if (ARCHIVES && (releasedHeight + 1) % BLOCKS_PER_SNAPSHOT == 0) {
+          client.uploadSnapshot(zone, releasedHeight + 1, List.of(new byte[1]), () -> {});
+        }
         releaseMicros.recordValue(
             Math.max(0, System.nanoTime() - unreleasedNanos.remove()) / 1_000);
       }
@@ -304,11 +356,11 @@ final class StoreBenchmark {
   private void startNode(NodeId node, Consumer<Environment> factory) {
     NettyEventLoop loop = loops.computeIfAbsent(node, _ -> startLoop(node.toString()));
     Disk disk = new LocalDisk(directory.resolve(node.toString()));
+    PrometheusMetrics ownMetrics = metrics.computeIfAbsent(node, _ -> new PrometheusMetrics());
     loop.runAndWait(
         () ->
             factory.accept(
-                new Environment(
-                    loop, createNetwork(node, loop), disk, new Router(), new PrometheusMetrics())));
+                new Environment(loop, createNetwork(node, loop), disk, new Router(), ownMetrics)));
   }
 
   private AcceptorEnvironment createAcceptorEnvironment(NodeId node) {
@@ -336,7 +388,9 @@ final class StoreBenchmark {
       @Override
       public void sendBytes(NodeId destination, int topicId, byte[] payload) {
         BiConsumer<NodeId, byte[]> receiver = receivers.get(new Subscription(destination, topicId));
-        if (receiver != null) {
+        if (receiver != null
+            && !node.equals(disconnectedNode)
+            && !destination.equals(disconnectedNode)) {
           receiver.accept(node, payload);
         }
       }

@@ -10,6 +10,7 @@ import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.block.LogNote;
+import io.nereid.watchtower.history.log.IndexBoundary;
 import io.nereid.watchtower.history.log.IndexKeys;
 import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexEntry;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +33,31 @@ public final class RetentionPolicy {
   private final List<Integer> storedZones;
   private final int zoneCount;
   private final long firstRetainedHeight;
-  private final Map<IndexKey, Optional<IndexEntry>> lastEntries = new HashMap<>();
+  private final int recentSourceCount;
+  private final Map<IndexKey, Long> lastSequences = new HashMap<>();
+
+  /** By a chain's key, the newest of its entries that a lookup has found. */
+  private final Map<IndexKey, IndexEntry> knownEntries = new HashMap<>();
 
   /** The blocks from {@code firstRetainedHeight} on are retained whatever they hold. */
   public RetentionPolicy(BlockReader blocks, StoreContext context, long firstRetainedHeight) {
+    this(blocks, context, firstRetainedHeight, Long.MAX_VALUE);
+  }
+
+  /**
+   * Finds the successors of entries faster if they lie just below the log's {@code endPosition}.
+   */
+  public RetentionPolicy(
+      BlockReader blocks, StoreContext context, long firstRetainedHeight, long endPosition) {
     this.blocks = blocks;
     this.history = new HistoryReader(blocks, context);
     this.keys = blocks.keys;
     this.storedZones = context.topology().listAssignedZones(context.getNetwork().getLocalNode());
     this.zoneCount = context.topology().zoneWatchtowers().size();
     this.firstRetainedHeight = firstRetainedHeight;
+    this.recentSourceCount =
+        blocks.index.countRecentSources(
+            boundary -> IndexBoundary.decode(boundary).position() <= endPosition);
   }
 
   /**
@@ -88,10 +103,8 @@ public final class RetentionPolicy {
     for (int index = 0; index < block.entries().size(); index++) {
       Entry entry = block.entries().get(index);
       IndexKey key = isCopied && !isConfirmedDebit(entry) ? null : findChainKey(entry);
-      if (key != null
-          && isLast(key, height, index)
-          && isSelected.test(findLast(key).orElseThrow())) {
-        IndexEntry last = findLast(key).orElseThrow();
+      IndexEntry last = key == null ? null : findIfLast(key, height, index);
+      if (last != null && isSelected.test(last)) {
         try {
           notes.add(
               entry instanceof Entry.Debit
@@ -119,7 +132,8 @@ public final class RetentionPolicy {
           case LogNote.LatestCredit(CreditRecord credit) ->
               keys.getChannelKey(Kind.CREDITS, credit.credit().state().channel(), null);
         };
-    return isLast(key, note.getInclusion().header().height(), note.getInclusion().index());
+    return findIfLast(key, note.getInclusion().header().height(), note.getInclusion().index())
+        != null;
   }
 
   /** Returns the index keys of this zone's links, each with its first unconfirmed sequence. */
@@ -178,17 +192,28 @@ public final class RetentionPolicy {
         findLastSequence(keys.getZoneKey(Kind.DELIVERIES, senderZone, recipientZone)));
   }
 
-  private boolean isLast(IndexKey key, long height, int entryIndex) {
-    return findLast(key)
-        .filter(last -> last.location() == height && last.offset() == entryIndex)
-        .isPresent();
+  /** Returns the index entry at the given position, if it ends the chain of {@code key}. */
+  private @Nullable IndexEntry findIfLast(IndexKey key, long height, int entryIndex) {
+    Predicate<IndexEntry> isLater =
+        it -> it.location() > height || (it.location() == height && it.offset() > entryIndex);
+    IndexEntry entry =
+        knownEntries.compute(
+            key,
+            (_, known) ->
+                known != null && isLater.test(known)
+                    ? known
+                    : blocks.index.findLastOrSufficient(key, recentSourceCount, isLater));
+    return entry != null && entry.location() == height && entry.offset() == entryIndex
+        ? entry
+        : null;
   }
 
   private long findLastSequence(IndexKey key) {
-    return findLast(key).map(IndexEntry::sequence).orElse(0L);
-  }
-
-  private Optional<IndexEntry> findLast(IndexKey key) {
-    return lastEntries.computeIfAbsent(key, _ -> Optional.ofNullable(blocks.index.findLast(key)));
+    return lastSequences.computeIfAbsent(
+        key,
+        _ -> {
+          IndexEntry last = blocks.index.findLast(key);
+          return last == null ? 0 : last.sequence();
+        });
   }
 }

@@ -229,7 +229,8 @@ public final class LogTrimmer {
                       new RetentionPolicy(
                           readers.apply(zone),
                           context,
-                          firstRetainedHeights.getOrDefault(zone, Long.MAX_VALUE))));
+                          firstRetainedHeights.getOrDefault(zone, Long.MAX_VALUE),
+                          endPosition)));
     }
 
     private void retryStep(TrimTask task, RuntimeException failure) {
