@@ -85,11 +85,11 @@ final class AcceptorZones {
     return Objects.requireNonNull(zones.get(zone)).store;
   }
 
-  ZoneState createState(int zone) {
+  AcceptorState createState(int zone) {
     AssignedZone assigned = Objects.requireNonNull(zones.get(zone));
     ZoneStore store = assigned.store;
     StandingTracker tracker = store.getTracker();
-    return new ZoneState(
+    return new AcceptorState(
         zone,
         tracker.getFence(),
         loans.getOwnLease(),

@@ -66,7 +66,7 @@ public final class BlockAcceptor {
   }
 
   /** Returns the state after the replay. Must precede every other call. */
-  public ZoneState getInitialState(int zone) {
+  public AcceptorState getInitialState(int zone) {
     return createState(zone);
   }
 
@@ -166,7 +166,7 @@ public final class BlockAcceptor {
   }
 
   /** Takes a read witness's answer to a query that was sent in the state {@code recovery}. */
-  public void receiveWitnessHead(int zone, WitnessHead head, ZoneState.Recovery recovery) {
+  public void receiveWitnessHead(int zone, WitnessHead head, AcceptorState.Recovery recovery) {
     loop.execute(
         () -> zones.getStore(zone).getTracker().receiveWitnessHead(head, recovery.incarnations()));
   }
@@ -180,7 +180,7 @@ public final class BlockAcceptor {
         });
   }
 
-  private ZoneState createState(int zone) {
+  private AcceptorState createState(int zone) {
     return zones.createState(zone);
   }
 }

@@ -17,7 +17,7 @@ public interface History {
    *
    * @param states those after the last of {@code events}, of the zones that may have changed
    */
-  void applyUpdate(List<LogEvent> events, List<ZoneState> states);
+  void applyUpdate(List<LogEvent> events, List<AcceptorState> states);
 
   /** Takes a stored header and a second validly signed one of its height. */
   void reportEquivocation(SignedHeader stored, SignedHeader other);

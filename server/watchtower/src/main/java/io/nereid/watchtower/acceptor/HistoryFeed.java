@@ -39,7 +39,7 @@ final class HistoryFeed {
   private final EventLoop loop;
   private final Executor historyLoop;
   private final History history;
-  private final IntFunction<ZoneState> stateOfZone;
+  private final IntFunction<AcceptorState> stateOfZone;
   private final BitSet changedZones = new BitSet();
   private List<LogEvent> events = new ArrayList<>();
   private List<Consumer<History>> tasks = new ArrayList<>();
@@ -48,7 +48,10 @@ final class HistoryFeed {
   private boolean isScheduled;
 
   HistoryFeed(
-      EventLoop loop, Executor historyLoop, History history, IntFunction<ZoneState> stateOfZone) {
+      EventLoop loop,
+      Executor historyLoop,
+      History history,
+      IntFunction<AcceptorState> stateOfZone) {
     this.loop = loop;
     this.historyLoop = historyLoop;
     this.history = history;
@@ -127,7 +130,7 @@ final class HistoryFeed {
     flight.set(Flight.IN_FLIGHT);
     inFlightBytes = queuedBytes;
     queuedBytes = 0;
-    List<ZoneState> states = changedZones.stream().mapToObj(stateOfZone).toList();
+    List<AcceptorState> states = changedZones.stream().mapToObj(stateOfZone).toList();
     List<LogEvent> sentEvents = events;
     List<Consumer<History>> sentTasks = tasks;
     changedZones.clear();

@@ -177,9 +177,9 @@ final class StandingTracker {
         chain.getReleasedId());
   }
 
-  ZoneState.Recovery createRecoveryState() {
+  AcceptorState.Recovery createRecoveryState() {
     boolean isRecovering = isRecovering();
-    return new ZoneState.Recovery(
+    return new AcceptorState.Recovery(
         isRecovering || isExcludedFromCut(),
         isAwaitingBackfill(),
         isOutdated(),

@@ -19,13 +19,13 @@ final class BooksDuty {
   private static final int MIN_OVERDUE_BLOCKS = 10;
 
   private final DutyContext context;
-  private final ClaimQueue<Integer> queue;
+  private final ClaimSubmitter<Integer> queue;
   private List<CursorView.Link> links = List.of();
 
   BooksDuty(DutyContext context) {
     this.context = context;
     this.queue =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "books",
             context.schedule().getRetryPeriod(),

@@ -22,13 +22,14 @@ final class CloseDuty {
   private record Stall(long settledCount, long height) {}
 
   private final DutyContext context;
-  private final ClaimQueue<LinkSide> queue;
+  private final ClaimSubmitter<LinkSide> queue;
   private final Map<LinkSide, Stall> stalls = new HashMap<>();
 
   CloseDuty(DutyContext context) {
     this.context = context;
     this.queue =
-        new ClaimQueue<>(context, "close", context.schedule().getRetryPeriod(), this::buildClaims);
+        new ClaimSubmitter<>(
+            context, "close", context.schedule().getRetryPeriod(), this::buildClaims);
   }
 
   void updateCursors(CursorView cursors) {

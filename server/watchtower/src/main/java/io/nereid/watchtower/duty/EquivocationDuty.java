@@ -22,13 +22,13 @@ final class EquivocationDuty {
   private static final Logger LOG = LoggerFactory.getLogger(EquivocationDuty.class);
 
   private final DutyContext context;
-  private final ClaimQueue<Integer> queue;
+  private final ClaimSubmitter<Integer> queue;
   private final Map<Integer, Claim> claimsByGeneration = new HashMap<>();
 
   EquivocationDuty(DutyContext context) {
     this.context = context;
     this.queue =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context, "equivocation", context.schedule().getRetryPeriod(), this::buildClaims);
   }
 

@@ -37,20 +37,20 @@ final class ExitDuty {
   private final DutyContext context;
   private final Map<Address, Knowledge> exits = new LinkedHashMap<>();
   private final Map<Address, Knowledge> claimed = new HashMap<>();
-  private final ClaimQueue<Address> challenges;
-  private final ClaimQueue<Address> topUps;
+  private final ClaimSubmitter<Address> challenges;
+  private final ClaimSubmitter<Address> topUps;
 
   ExitDuty(DutyContext context) {
     this.context = context;
     Duration retryPeriod = context.schedule().getRetryPeriod();
     this.challenges =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "challenge",
             retryPeriod,
             (channels, callback) -> buildClaims(channels, ExitDuty::buildChallenge, callback));
     this.topUps =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "top_up",
             retryPeriod.multipliedBy(TOP_UP_RETRY_FACTOR),

@@ -28,8 +28,8 @@ final class LateBlockDuty {
 
   private final DutyContext context;
   private final ExitDuty exits;
-  private final ClaimQueue<Batch> receipts;
-  private final ClaimQueue<Address> coveredCredits;
+  private final ClaimSubmitter<Batch> receipts;
+  private final ClaimSubmitter<Address> coveredCredits;
   private long enqueuedHeight;
   private int enqueuedExitCount;
   private boolean reading;
@@ -39,14 +39,14 @@ final class LateBlockDuty {
     this.exits = exits;
     Duration retryPeriod = context.schedule().getRetryPeriod();
     this.receipts =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "late_receipts",
             retryPeriod,
             (batches, callback) ->
                 context.readClaims(batches, LateBlockDuty::buildReceipts, callback));
     this.coveredCredits =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "covered_credit",
             retryPeriod,

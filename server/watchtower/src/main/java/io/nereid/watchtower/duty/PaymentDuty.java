@@ -21,13 +21,13 @@ final class PaymentDuty {
   private record Batch(LinkSide side, long index) {}
 
   private final DutyContext context;
-  private final ClaimQueue<Batch> queue;
+  private final ClaimSubmitter<Batch> queue;
   private @Nullable CursorView cursors;
 
   PaymentDuty(DutyContext context) {
     this.context = context;
     this.queue =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context, "payments", context.schedule().getRetryPeriod(), this::buildClaims);
   }
 

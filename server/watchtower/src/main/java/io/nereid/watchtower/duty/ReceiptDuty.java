@@ -39,9 +39,9 @@ final class ReceiptDuty {
 
   private final DutyContext context;
   private final EventLoop loop;
-  private final ClaimQueue<List<Candidate>> queue;
+  private final ClaimSubmitter<List<Candidate>> queue;
 
-  private final ClaimQueue<Claim> debitQueue;
+  private final ClaimSubmitter<Claim> debitQueue;
 
   /** The newest scan of each link. */
   private final Map<LinkSide, Scan> scans = new HashMap<>();
@@ -55,13 +55,13 @@ final class ReceiptDuty {
     this.senders = senders;
     this.loop = context.env().loop();
     this.queue =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "fallback_receipts",
             context.schedule().getRetryPeriod(),
             (keys, callback) -> context.readClaims(keys, ReceiptDuty::buildClaim, callback));
     this.debitQueue =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context,
             "fallback_debits",
             context.schedule().getRetryPeriod(),

@@ -15,7 +15,7 @@ final class WithdrawalDuty {
   private static final int WINDOW_SIZE = 2_048;
 
   private final DutyContext context;
-  private final ClaimQueue<Long> queue;
+  private final ClaimSubmitter<Long> queue;
   private final Set<Long> acceptedAboveNext = new HashSet<>();
 
   /** The lowest withdrawal that the ledger has not accepted; 0 until the first cursors arrive. */
@@ -26,7 +26,7 @@ final class WithdrawalDuty {
   WithdrawalDuty(DutyContext context) {
     this.context = context;
     this.queue =
-        new ClaimQueue<>(
+        new ClaimSubmitter<>(
             context, "withdrawal", context.schedule().getRetryPeriod(), this::buildClaims);
   }
 

@@ -4,7 +4,7 @@ import io.nereid.peer.watchtower.ReleaseTopics;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.history.endpoint.SealedRevocations;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.history.read.StoredArchive;
 import java.util.Optional;
@@ -18,7 +18,7 @@ final class StoreMetrics {
 
   static void registerStore(StoreContext context) {
     Metrics metrics = context.environment().metrics();
-    BlockStore store = context.store();
+    HistoryStore store = context.store();
     metrics.registerGauge(
         "nereid_watchtower_log_bytes",
         "Bytes ever appended to the block log.",

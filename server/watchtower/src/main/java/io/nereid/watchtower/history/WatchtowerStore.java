@@ -21,20 +21,20 @@ import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
+import io.nereid.watchtower.acceptor.AcceptorState;
 import io.nereid.watchtower.acceptor.BlockAcceptor;
 import io.nereid.watchtower.acceptor.History;
 import io.nereid.watchtower.acceptor.Lease;
 import io.nereid.watchtower.acceptor.LogEvent;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import io.nereid.watchtower.acceptor.ZoneFence;
-import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.cache.StateCache;
 import io.nereid.watchtower.history.endpoint.PublicReader;
 import io.nereid.watchtower.history.endpoint.QueryEndpoint;
-import io.nereid.watchtower.history.endpoint.ReadBarrier;
 import io.nereid.watchtower.history.endpoint.SealedRevocations;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.endpoint.WitnessBarrier;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.LazyDirectory;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.watchtower.history.read.ArchiveStatus;
@@ -89,8 +89,8 @@ public final class WatchtowerStore implements History {
     this.network = environment.network();
     this.watchtowers = new WatchtowerClient(environment, topology);
     List<Integer> assignedZones = topology.listAssignedZones(network.getLocalNode());
-    BlockStore store =
-        new BlockStore(
+    HistoryStore store =
+        new HistoryStore(
             environment,
             acceptorEnvironment.loop(),
             genesis,
@@ -172,7 +172,7 @@ public final class WatchtowerStore implements History {
   }
 
   @Override
-  public void applyUpdate(List<LogEvent> events, List<ZoneState> states) {
+  public void applyUpdate(List<LogEvent> events, List<AcceptorState> states) {
     context.store().applyEvents(events);
     states.forEach(state -> getArchive(state.zone()).setState(state));
     List<ProvenBlock> blocks = new ArrayList<>();
@@ -255,7 +255,7 @@ public final class WatchtowerStore implements History {
   private void addZone(int zone) {
     StoredArchive archive =
         new StoredArchive(context, context.store().getAcceptor().getInitialState(zone));
-    ReadBarrier barrier = new ReadBarrier(context, watchtowers, archive);
+    WitnessBarrier barrier = new WitnessBarrier(context, watchtowers, archive);
     SealedRevocations revocations = new SealedRevocations(context, watchtowers, archive);
     QueryEndpoint queries = new QueryEndpoint(context, archive, barrier, revocations);
     zones.put(

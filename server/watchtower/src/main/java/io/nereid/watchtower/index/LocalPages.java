@@ -9,10 +9,10 @@ package io.nereid.watchtower.index;
  * @param recentLeaves the others, which only one query needs repeatedly
  */
 record LocalPages(
-    PageCache<RecordArray> directories,
-    PageCache<byte[]> denseLeaves,
-    PageCache<byte[]> recentLeaves) {
+    RunPageCache<RecordArray> directories,
+    RunPageCache<byte[]> denseLeaves,
+    RunPageCache<byte[]> recentLeaves) {
   LocalPages() {
-    this(new PageCache<>(4_096), new PageCache<>(8_192), new PageCache<>(256));
+    this(new RunPageCache<>(4_096), new RunPageCache<>(8_192), new RunPageCache<>(256));
   }
 }

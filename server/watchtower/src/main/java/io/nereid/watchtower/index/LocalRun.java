@@ -25,11 +25,11 @@ abstract sealed class LocalRun extends Run permits PackedRun, LocalRunV1 {
   /** The lowest sequence of {@code key} in this run. */
   private record KeyStart(IndexKey key, long sequence) {}
 
-  /** Identifies this instance in a {@link PageCache}. */
+  /** Identifies this instance in a {@link RunPageCache}. */
   final Object cacheToken = new Object();
 
   private final @Nullable DiskFile file;
-  private final PageCache<RecordArray> directories;
+  private final RunPageCache<RecordArray> directories;
   private final long directoryCount;
 
   /**

@@ -17,14 +17,14 @@ import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Topologies;
 import io.nereid.watchtower.acceptor.AcceptorEnvironment;
+import io.nereid.watchtower.acceptor.AcceptorState;
 import io.nereid.watchtower.acceptor.BlockAcceptor;
 import io.nereid.watchtower.acceptor.History;
 import io.nereid.watchtower.acceptor.LogEvent;
 import io.nereid.watchtower.acceptor.ZoneChain;
-import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.block.DecodedBlock;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.StoreOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** A watchtower's files without peers, to which a test adds blocks directly. Owned by its loop. */
 final class OfflineStore implements History {
   final List<ZoneChain> chains = new ArrayList<>();
-  final BlockStore store;
+  final HistoryStore store;
 
   OfflineStore(EventLoop loop, Disk disk, Genesis genesis, StoreOptions options) {
     Network network =
@@ -44,7 +44,7 @@ final class OfflineStore implements History {
         };
     Topology topology = Topologies.create(genesis.zones().size(), 3);
     store =
-        new BlockStore(
+        new HistoryStore(
             new Environment(loop, network, disk, new Router(), new PrometheusMetrics()),
             loop,
             genesis,
@@ -76,7 +76,7 @@ final class OfflineStore implements History {
   }
 
   @Override
-  public void applyUpdate(List<LogEvent> events, List<ZoneState> states) {
+  public void applyUpdate(List<LogEvent> events, List<AcceptorState> states) {
     store.applyEvents(events);
   }
 

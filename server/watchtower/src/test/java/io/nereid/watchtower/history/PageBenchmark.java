@@ -14,7 +14,7 @@ import io.nereid.runtime.netty.NettyEventLoop;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.cache.StateCache;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.StoreOptions;
 import io.nereid.watchtower.history.read.HistoryReader;
 import io.nereid.watchtower.history.read.ReadPool;
@@ -63,7 +63,7 @@ final class PageBenchmark {
   private final List<SigningKey> keys;
   private final Genesis genesis;
   private final OfflineStore files;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final ReadPool reads;
   private final StateCache cache;
 

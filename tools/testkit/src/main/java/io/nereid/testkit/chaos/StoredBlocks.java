@@ -9,7 +9,7 @@ import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.block.BlockRecord;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +43,8 @@ final class StoredBlocks {
   private static long recordLog(ChaosRun run, EventLoop loop, Path directory) {
     long blockCount = 0;
     FileIdentity identity =
-        BlockStore.getLogIdentity(run.getCluster().getClientConfig().genesis().computeNetworkId());
+        HistoryStore.getLogIdentity(
+            run.getCluster().getClientConfig().genesis().computeNetworkId());
     try (RecordLog log =
         RecordLog.openTolerant(
             loop, new LocalDisk(directory), identity, RecordLog.DEFAULT_SEGMENT_BYTES)) {

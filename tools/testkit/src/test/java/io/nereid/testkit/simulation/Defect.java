@@ -234,7 +234,7 @@ enum Defect {
       case STALE_WATCHTOWER_READ ->
           List.of(
               new CodePatch(
-                  WATCHTOWER + "history.endpoint.ReadBarrier",
+                  WATCHTOWER + "history.endpoint.WitnessBarrier",
                   "advanceRounds",
                   "getReleasedHeight",
                   (code, _) -> code.pop().loadConstant(Long.MAX_VALUE)));

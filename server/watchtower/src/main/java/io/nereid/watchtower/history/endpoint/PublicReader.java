@@ -24,14 +24,14 @@ public final class PublicReader {
 
   private final StoreContext context;
   private final StoredArchive archive;
-  private final ReadBarrier barrier;
+  private final WitnessBarrier barrier;
   private final SealedRevocations revocations;
   private final UpdateWaiters updates;
 
   public PublicReader(
       StoreContext context,
       StoredArchive archive,
-      ReadBarrier barrier,
+      WitnessBarrier barrier,
       SealedRevocations revocations) {
     this.revocations = revocations;
     this.context = context;
@@ -48,7 +48,7 @@ public final class PublicReader {
     return revocations;
   }
 
-  /** See {@link ReadBarrier#awaitCurrent}. */
+  /** See {@link WitnessBarrier#awaitCurrent}. */
   public void awaitCurrent(Consumer<Boolean> callback) {
     barrier.awaitCurrent(callback);
   }

@@ -40,7 +40,7 @@ public final class QueryEndpoint {
   private final StoredArchive archive;
 
   private final StoreContext context;
-  private final ReadBarrier barrier;
+  private final WitnessBarrier barrier;
   private final HeightWaiters waiters;
   private final SnapshotStore snapshots;
   private final SealedRevocations revocations;
@@ -50,7 +50,7 @@ public final class QueryEndpoint {
   public QueryEndpoint(
       StoreContext context,
       StoredArchive archive,
-      ReadBarrier barrier,
+      WitnessBarrier barrier,
       SealedRevocations revocations) {
     this.revocations = revocations;
     this.archive = archive;

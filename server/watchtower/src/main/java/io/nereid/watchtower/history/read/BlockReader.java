@@ -18,7 +18,7 @@ import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.IndexKeys;
 import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexEntry;
@@ -63,7 +63,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   final int zone;
   final IndexView index;
   final IndexKeys keys;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final RecordLog log;
   private final LruCache<BlockKey, ProvenBlock> cache;
   private final IndexKey blocksKey;
@@ -77,7 +77,8 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   private int unoutlinedReadCount;
   private @Nullable IndexEntry lastBlockEntry;
 
-  BlockReader(int zone, IndexView index, BlockStore store, LruCache<BlockKey, ProvenBlock> cache) {
+  BlockReader(
+      int zone, IndexView index, HistoryStore store, LruCache<BlockKey, ProvenBlock> cache) {
     this.store = store;
     this.zone = zone;
     this.index = index.selectZone(zone);

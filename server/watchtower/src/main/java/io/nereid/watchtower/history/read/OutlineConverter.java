@@ -4,7 +4,7 @@ import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.index.IndexEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,11 +33,11 @@ public final class OutlineConverter {
   private record Step(List<LogNote> notes, @Nullable Cursor next) {}
 
   private final EventLoop loop;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final ReadPool reads;
   private final Deque<Cursor> cursors = new ArrayDeque<>();
 
-  public OutlineConverter(EventLoop loop, BlockStore store, ReadPool reads, List<Integer> zones) {
+  public OutlineConverter(EventLoop loop, HistoryStore store, ReadPool reads, List<Integer> zones) {
     this.loop = loop;
     this.store = store;
     this.reads = reads;

@@ -10,7 +10,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import io.nereid.watchtower.archive.LruCache;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.BlockReader.CorruptBlockException;
 import io.nereid.watchtower.index.IndexView;
 import java.io.UncheckedIOException;
@@ -43,7 +43,7 @@ public final class ReadPool {
   }
 
   private final EventLoop loop;
-  private final BlockStore store;
+  private final HistoryStore store;
 
   /** Blocks that were decoded as a whole: for disputes, or for lack of an outline. */
   private final LruCache<BlockReader.BlockKey, ProvenBlock> cache;
@@ -56,7 +56,7 @@ public final class ReadPool {
   private long unoutlinedReadCount;
 
   public ReadPool(
-      EventLoop loop, BlockStore store, long cacheBytes, CorruptionListener corruptionListener) {
+      EventLoop loop, HistoryStore store, long cacheBytes, CorruptionListener corruptionListener) {
     this.loop = loop;
     this.store = store;
     this.cache = new LruCache<>(cacheBytes / 2);

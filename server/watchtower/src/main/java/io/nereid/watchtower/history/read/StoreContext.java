@@ -6,14 +6,14 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.history.cache.StateCache;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import java.util.List;
 
 /** What the zones of one watchtower's history share. */
 public record StoreContext(
     Environment environment,
     Topology topology,
-    BlockStore store,
+    HistoryStore store,
     ReadPool reads,
     StateCache states,
     LedgerClient ledger) {

@@ -7,9 +7,9 @@ import io.nereid.protocol.block.SignedHeader;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.acceptor.AcceptorState;
 import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.acceptor.ZoneFence;
-import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.watchtower.block.HashWindow;
 import io.nereid.watchtower.block.ZoneHead;
 import java.time.Duration;
@@ -32,9 +32,9 @@ public final class StoredArchive implements ZoneArchive {
   private final List<Consumer<ProvenBlock>> blockListeners = new ArrayList<>();
   private final List<BiConsumer<SignedHeader, SignedHeader>> equivocationListeners =
       new ArrayList<>();
-  private ZoneState state;
+  private AcceptorState state;
 
-  public StoredArchive(StoreContext context, ZoneState initialState) {
+  public StoredArchive(StoreContext context, AcceptorState initialState) {
     this.context = context;
     this.zone = initialState.zone();
     this.state = initialState;
@@ -58,11 +58,11 @@ public final class StoredArchive implements ZoneArchive {
     return head == null ? 0 : head.getHeight();
   }
 
-  public ZoneState getState() {
+  public AcceptorState getState() {
     return state;
   }
 
-  public void setState(ZoneState newState) {
+  public void setState(AcceptorState newState) {
     state = newState;
   }
 

@@ -1,7 +1,7 @@
 package io.nereid.watchtower.history.repair;
 
 import io.nereid.runtime.EventLoop;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.StoreContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,7 +29,7 @@ final class ArchiveScrubber {
   private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
 
   private final EventLoop loop;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final Map<Integer, BlockRestorer> restorers;
 
   /** The zones of this pass, in the order of their turns, each with its highest unread height. */

@@ -4,7 +4,7 @@ import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.LogNote;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.RetentionPolicy;
 import io.nereid.watchtower.history.read.StoreContext;
@@ -35,7 +35,7 @@ final class EvidenceRestorer {
   private record Batch(List<LogNote> notes, long unreadHeight) {}
 
   private final StoreContext context;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final int zone;
   private final Supplier<@Nullable Map<Integer, Long>> retainedHeights;
   private long unreadHeight;

@@ -6,7 +6,7 @@ import io.nereid.watchtower.archive.ArchiveUnavailableException;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.block.DecodedBlock;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.LostBlock;
 import io.nereid.watchtower.index.RunBuilder;
@@ -33,7 +33,7 @@ final class IndexRepair {
   private static final Duration LOST_BLOCK_PERIOD = Duration.ofSeconds(5);
 
   private final EventLoop loop;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final BlockFetcher fetcher;
   private final List<Integer> assignedZones;
   private final int maxTableRecords;

@@ -4,7 +4,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.block.BlockRecord;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.index.HistoryIndex;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -52,7 +52,7 @@ final class StoreScrubber {
   private long nextPassNanos;
   private boolean isReading;
 
-  StoreScrubber(EventLoop loop, BlockStore store, DamageListener listener) {
+  StoreScrubber(EventLoop loop, HistoryStore store, DamageListener listener) {
     this.loop = loop;
     this.log = store.getLog();
     this.index = store.getIndex();

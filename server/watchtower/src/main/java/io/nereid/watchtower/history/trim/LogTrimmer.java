@@ -7,7 +7,7 @@ import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.block.ZoneHead;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.IndexBoundary;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.RetentionPolicy;
@@ -51,7 +51,7 @@ public final class LogTrimmer {
 
   private final StoreContext context;
   private final EventLoop loop;
-  private final BlockStore store;
+  private final HistoryStore store;
   private final int localSegments;
   private final Supplier<@Nullable Map<Integer, Long>> retainedHeights;
   private final Runnable onDamagedSegmentDeleted;

@@ -4,7 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.disk.LogCursor;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.block.LogNote;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.TrimPoint;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.RetentionPolicy;
@@ -21,13 +21,13 @@ import java.util.function.IntFunction;
  * which repairs the archive.
  */
 final class NoteTrimTask implements TrimTask {
-  private final BlockStore store;
+  private final HistoryStore store;
   private final TrimPoint start;
   private final long endPosition;
   private long position;
   private boolean hasFoundDamage;
 
-  NoteTrimTask(BlockStore store, long endPosition) {
+  NoteTrimTask(HistoryStore store, long endPosition) {
     this.store = store;
     this.start = store.getTrimPoint();
     this.endPosition = endPosition;

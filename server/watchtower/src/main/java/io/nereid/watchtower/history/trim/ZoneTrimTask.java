@@ -12,7 +12,7 @@ import io.nereid.watchtower.archive.BlockArchive;
 import io.nereid.watchtower.archive.EncodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.block.ZoneHead;
-import io.nereid.watchtower.history.log.BlockStore;
+import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.log.IncompleteZones;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.RetentionPolicy;
@@ -39,7 +39,7 @@ final class ZoneTrimTask implements TrimTask {
   private @Nullable ZoneHead head;
   private boolean isComplete;
 
-  ZoneTrimTask(BlockStore store, int zone, boolean isAssigned, long endPosition) {
+  ZoneTrimTask(HistoryStore store, int zone, boolean isAssigned, long endPosition) {
     this.incompleteZones = store.getIncompleteZones();
     this.movedHead = isAssigned ? null : store.findReleasedHead(zone);
     this.zone = zone;

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Files one kind of claim until the ledger reflects it. The queue holds keys, and builds each claim
  * from current state just before every attempt. Owned by the event loop.
  */
-final class ClaimQueue<K> {
-  private static final Logger LOG = LoggerFactory.getLogger(ClaimQueue.class);
+final class ClaimSubmitter<K> {
+  private static final Logger LOG = LoggerFactory.getLogger(ClaimSubmitter.class);
 
   /** Enough to fill the next blocks, and few enough to resubmit after the ledger restarts. */
   private static final int MAX_UNCONFIRMED = 1_024;
@@ -47,7 +47,7 @@ final class ClaimQueue<K> {
   private boolean paused;
   private long submittedCount;
 
-  ClaimQueue(DutyContext context, String kind, Duration retryPeriod, ClaimBuilder<K> builder) {
+  ClaimSubmitter(DutyContext context, String kind, Duration retryPeriod, ClaimBuilder<K> builder) {
     this.loop = context.env().loop();
     this.ledger = context.ledger();
     this.description = kind + " claim for zone " + context.zone();

@@ -4,13 +4,13 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Verified pages of local runs, direct-mapped, so that no reader waits for another. */
-final class PageCache<T> {
+final class RunPageCache<T> {
   /** {@code runToken} identifies an open run, without keeping it reachable. */
   private record Slot<T>(Object runToken, long pageIndex, T page) {}
 
   private final AtomicReferenceArray<@Nullable Slot<T>> slots;
 
-  PageCache(int slotCount) {
+  RunPageCache(int slotCount) {
     slots = new AtomicReferenceArray<>(slotCount);
   }
 

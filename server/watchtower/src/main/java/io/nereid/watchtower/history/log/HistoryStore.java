@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * and the archive. Only released blocks are indexed, so the index never deletes. Owned by history's
  * loop.
  */
-public final class BlockStore {
+public final class HistoryStore {
   private static final int MAX_FLUSH_BACKLOG = 4;
 
   /** Creates the owner of the log's writes, and of the chains at the log's end. */
@@ -69,7 +69,7 @@ public final class BlockStore {
   private volatile TrimPoint trimPoint;
 
   /** Opens the store and replays the end of the log. Damaged files stay where they are. Blocks. */
-  public BlockStore(
+  public HistoryStore(
       Environment environment,
       EventLoop acceptorLoop,
       Genesis genesis,

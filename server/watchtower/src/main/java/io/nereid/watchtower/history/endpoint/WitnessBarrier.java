@@ -6,8 +6,8 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.watchtower.acceptor.AcceptorState;
 import io.nereid.watchtower.acceptor.BlockAcceptor;
-import io.nereid.watchtower.acceptor.ZoneState;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.history.read.StoredArchive;
 import java.time.Duration;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * have their second copy on the ledger instead, so they take the ledger's books or the third head
  * too. Owned by the event loop.
  */
-public final class ReadBarrier {
+public final class WitnessBarrier {
   private static final Duration TIMEOUT = Duration.ofMillis(800);
   private static final Duration CONFIRMATION_RETRY_DELAY = Duration.ofMillis(200);
 
@@ -37,7 +37,7 @@ public final class ReadBarrier {
 
   private List<Consumer<Boolean>> waiting = new ArrayList<>();
 
-  public ReadBarrier(StoreContext context, WatchtowerClient client, StoredArchive archive) {
+  public WitnessBarrier(StoreContext context, WatchtowerClient client, StoredArchive archive) {
     this.loop = context.environment().loop();
     this.client = client;
     this.archive = archive;
@@ -61,7 +61,7 @@ public final class ReadBarrier {
    * the recovery, after which the peers form no new quorum with an earlier process.
    */
   private void requestConfirmation(NodeId peer) {
-    ZoneState.Recovery recovery = archive.getState().recovery();
+    AcceptorState.Recovery recovery = archive.getState().recovery();
     if (!recovery.isWitness() || recovery.isReadWitness()) {
       scheduleConfirmation(peer); // A process that is superseded recovers again.
     } else {

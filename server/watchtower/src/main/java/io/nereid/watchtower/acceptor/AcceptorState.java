@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param contradiction why the chain contradicts the ledger, if it does
  * @param lostBlocks the released blocks that no node has supplied for a while, if any
  */
-public record ZoneState(
+public record AcceptorState(
     int zone,
     @Nullable ZoneFence fence,
     Lease lease,
