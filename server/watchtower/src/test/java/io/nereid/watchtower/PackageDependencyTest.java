@@ -27,9 +27,11 @@ class PackageDependencyTest {
   private final Map<String, Set<String>> dependencies = readDependencies();
 
   @Test
-  void acceptorDependsOnlyOnTheBlockFormat() {
-    assertThat(dependencies.get(ROOT + ".acceptor")).containsExactly(ROOT + ".block");
-    assertThat(dependencies).doesNotContainKey(ROOT + ".block");
+  void acceptorDependsOnlyOnTheBlockFormatAndTheLimits() {
+    assertThat(dependencies.get(ROOT + ".acceptor"))
+        .containsExactly(ROOT + ".block", ROOT + ".limits");
+    assertThat(dependencies.get(ROOT + ".block")).containsExactly(ROOT + ".limits");
+    assertThat(dependencies).doesNotContainKey(ROOT + ".limits");
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import io.nereid.watchtower.acceptor.PeerTopics.Heartbeat;
 import io.nereid.watchtower.block.DecodedBlock;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,8 +23,6 @@ import java.util.TreeMap;
  * Routes messages, ticks and ledger heads to the acceptor's zones. Owned by the acceptor's loop.
  */
 final class AcceptorZones {
-  private static final Duration TICK_PERIOD = Duration.ofMillis(50);
-
   private record AssignedZone(
       ZoneStore store, LeaderEndpoint leaders, ZoneRepair repair, LastBlockExchange lastBlocks) {}
 
@@ -77,7 +75,7 @@ final class AcceptorZones {
             findSharedZone(sender, response.request().zone())
                 .ifPresent(zone -> zone.repair.receiveResponse(response)));
     context.incarnations().start(loans::forgetPeer, this::restartZones);
-    context.loop().scheduleRepeating(TICK_PERIOD, this::tick);
+    context.loop().scheduleRepeating(WatchtowerLimits.ACCEPTOR_TICK_PERIOD, this::tick);
     tick();
   }
 

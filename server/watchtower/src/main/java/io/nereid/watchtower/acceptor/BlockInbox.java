@@ -1,6 +1,7 @@
 package io.nereid.watchtower.acceptor;
 
 import io.nereid.watchtower.block.DecodedBlock;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,6 @@ final class BlockInbox {
   static final class Budget {
     long usedBytes;
   }
-
-  private static final long MAX_TOTAL_BYTES = 64 << 20;
-  private static final long MAX_ZONE_BYTES = 16 << 20;
-
-  /** What a zone may use even if the others have filled the total. */
-  private static final long MIN_ZONE_BYTES = 1 << 20;
 
   /** Blocks behind a gap get this fraction of the room, so the gap can always be filled. */
   private static final int GAP_DIVISOR = 4;
@@ -114,7 +109,9 @@ final class BlockInbox {
 
   private long computeMaxBytes() {
     return Math.clamp(
-        MAX_TOTAL_BYTES - budget.usedBytes + usedBytes, MIN_ZONE_BYTES, MAX_ZONE_BYTES);
+        WatchtowerLimits.MAX_INBOX_BYTES - budget.usedBytes + usedBytes,
+        WatchtowerLimits.MIN_ZONE_INBOX_BYTES,
+        WatchtowerLimits.MAX_ZONE_INBOX_BYTES);
   }
 
   private void addUsedBytes(long byteCount) {

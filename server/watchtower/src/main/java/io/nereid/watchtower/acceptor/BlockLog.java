@@ -9,6 +9,7 @@ import io.nereid.watchtower.block.BlockLocation;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,8 +37,6 @@ public final class BlockLog {
 
   /** A checkpoint's base serves this many, which bounds what its damage takes along. */
   private static final int MAX_BASE_USES = 256;
-
-  public static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
   /** What a zone's next records depend on. */
   private static final class ZoneRecords {
@@ -78,7 +77,9 @@ public final class BlockLog {
 
   /** Returns false while the disk or history is too far behind to take another block. */
   boolean hasCapacity() {
-    return log.getUnsyncedBytes() < MAX_UNSYNCED_BYTES && !isIndexFull && feed.hasCapacity();
+    return log.getUnsyncedBytes() < WatchtowerLimits.MAX_UNSYNCED_BYTES
+        && !isIndexFull
+        && feed.hasCapacity();
   }
 
   void setIndexFull(boolean isFull) {

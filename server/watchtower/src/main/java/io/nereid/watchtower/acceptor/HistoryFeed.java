@@ -5,6 +5,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -22,12 +23,6 @@ import org.jspecify.annotations.Nullable;
  * Owned by the acceptor's loop.
  */
 final class HistoryFeed {
-  /** About 0.8 s of the peak load. Decoded, these blocks take five times as much heap. */
-  static final long MAX_LAG_BYTES = 32 << 20;
-
-  /** Beyond this, the reads that other nodes' messages cause are dropped. Senders repeat them. */
-  private static final int MAX_QUEUED_TASKS = 4_096;
-
   /** Who starts the next update. History wakes the acceptor only if one is waiting. */
   private enum Flight {
     NONE,
@@ -60,7 +55,7 @@ final class HistoryFeed {
 
   /** Returns false while history is too far behind for another block to be appended. */
   boolean hasCapacity() {
-    return getLagBytes() < MAX_LAG_BYTES;
+    return getLagBytes() < WatchtowerLimits.MAX_HISTORY_LAG_BYTES;
   }
 
   /** Another thread may get a slightly old value. */
@@ -90,7 +85,7 @@ final class HistoryFeed {
 
   /** Returns false while the tasks that other nodes cause must be dropped. */
   boolean hasTaskCapacity() {
-    return tasks.size() < MAX_QUEUED_TASKS;
+    return tasks.size() < WatchtowerLimits.MAX_QUEUED_HISTORY_TASKS;
   }
 
   /**

@@ -8,7 +8,7 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import io.nereid.watchtower.block.DecodedBlock;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Owned by the acceptor's loop. See journal/last-blocks.md.
  */
 final class LastBlockExchange {
-  private static final long CLAIM_RETRY_NANOS = Duration.ofMillis(250).toNanos();
-
   private final EventLoop loop;
   private final HistoryFeed feed;
   private final int zone;
@@ -43,7 +41,7 @@ final class LastBlockExchange {
     this.zoneStore = zoneStore;
     this.tracker = zoneStore.getTracker();
     this.chain = zoneStore.getChain();
-    this.claimNanos = loop.nanoTime() - CLAIM_RETRY_NANOS;
+    this.claimNanos = loop.nanoTime() - WatchtowerLimits.LAST_BLOCKS_RETRY_NANOS;
   }
 
   void tick() {
@@ -89,7 +87,7 @@ final class LastBlockExchange {
     if (last != null
         && uploadedId.height() > booksHeight
         && feed.hasTaskCapacity()
-        && loop.nanoTime() - claimNanos >= CLAIM_RETRY_NANOS) {
+        && loop.nanoTime() - claimNanos >= WatchtowerLimits.LAST_BLOCKS_RETRY_NANOS) {
       claimNanos = loop.nanoTime();
       Claim claim = new Claim.LastBooks(last.block().getSignedHeader(), last.books());
       feed.post(history -> history.getLedger().submit(claim));

@@ -5,7 +5,7 @@ import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.LeaseOffer;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * if no seal can come before its end.
  */
 final class LeaseLoans {
-  /** A ledger that runs has answered by then, and no head need be sent. */
-  private static final Duration LEDGER_TIMEOUT = Duration.ofMillis(500);
-
   /** What a zone may use in place of the ledger's answer. */
   record Loan(LedgerHead head, Lease lease) {}
 
@@ -75,7 +72,8 @@ final class LeaseLoans {
 
   /** Returns the height of the head that {@code peer} has offered, or null if none is needed. */
   @Nullable Long createRequest(NodeId peer) {
-    if (ownLease.isGranted() || loop.nanoTime() - startNanos < LEDGER_TIMEOUT.toNanos()) {
+    if (ownLease.isGranted()
+        || loop.nanoTime() - startNanos < WatchtowerLimits.LEASE_LOAN_DELAY.toNanos()) {
       return null;
     }
     Offer offer = offers.get(peer);

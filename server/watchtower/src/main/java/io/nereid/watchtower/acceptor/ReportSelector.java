@@ -1,6 +1,7 @@
 package io.nereid.watchtower.acceptor;
 
 import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,9 +10,6 @@ import java.util.List;
  * others in turn. To the peer, an omitted report is like a lost one.
  */
 final class ReportSelector {
-  /** With 256 shared zones, every report is repeated within 400 ms. */
-  private static final int MAX_REPEATED_REPORTS = 32;
-
   private List<ChainReport> lastReports = List.of();
   private int firstRepeatedIndex;
 
@@ -19,14 +17,16 @@ final class ReportSelector {
   List<ChainReport> selectReports(List<ChainReport> reports) {
     List<ChainReport> selected = new ArrayList<>();
     for (int index = 0; index < reports.size(); index++) {
-      if (Math.floorMod(index - firstRepeatedIndex, reports.size()) < MAX_REPEATED_REPORTS
+      if (Math.floorMod(index - firstRepeatedIndex, reports.size())
+              < WatchtowerLimits.MAX_REPEATED_REPORTS
           || lastReports.isEmpty()
           || !lastReports.get(index).equals(reports.get(index))) {
         selected.add(reports.get(index));
       }
     }
     lastReports = reports;
-    firstRepeatedIndex = (firstRepeatedIndex + MAX_REPEATED_REPORTS) % reports.size();
+    firstRepeatedIndex =
+        (firstRepeatedIndex + WatchtowerLimits.MAX_REPEATED_REPORTS) % reports.size();
     return selected;
   }
 }

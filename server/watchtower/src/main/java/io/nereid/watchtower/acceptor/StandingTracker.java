@@ -5,7 +5,7 @@ import io.nereid.peer.watchtower.WitnessHead;
 import io.nereid.runtime.membership.ProcessNumbers;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * watchtower counts toward the zone's quorum and may serve reads. Owned by the acceptor's loop.
  */
 final class StandingTracker {
-  /** Covers a new connection to a peer and several of its heartbeats. */
-  private static final Duration BACKFILL_TIMEOUT = Duration.ofSeconds(2);
-
   private final AcceptorContext context;
   private final ZoneChain chain;
   private final List<NodeId> watchtowers;
@@ -280,14 +277,15 @@ final class StandingTracker {
 
   /** Once the zone is sealed, a lone watchtower awaits no backfill from a silent peer. */
   private boolean isAwaitingBackfill() {
-    boolean alone = isSealed() && getNanos() - lastBehindNanos > BACKFILL_TIMEOUT.toNanos();
+    boolean alone =
+        isSealed() && getNanos() - lastBehindNanos > WatchtowerLimits.BACKFILL_TIMEOUT.toNanos();
     return isRecovering() && !alone;
   }
 
   private boolean isOutdated() {
     return isSealed()
         && peerReleasedHeight > chain.getReleasedHeight()
-        && getNanos() - peerReleasedNanos <= BACKFILL_TIMEOUT.toNanos();
+        && getNanos() - peerReleasedNanos <= WatchtowerLimits.BACKFILL_TIMEOUT.toNanos();
   }
 
   private long getNanos() {

@@ -8,7 +8,7 @@ import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import io.nereid.watchtower.acceptor.PeerTopics.RepairRequest;
 import io.nereid.watchtower.acceptor.PeerTopics.RepairResponse;
 import io.nereid.watchtower.block.DecodedBlock;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -21,12 +21,6 @@ import org.jspecify.annotations.Nullable;
  * theirs. Released blocks that no peer offers come from the zone's replicas.
  */
 final class ZoneRepair {
-
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofSeconds(8);
-  private static final Duration BACKFILL_DELAY = Duration.ofMillis(500);
-  private static final Duration ALERT_DELAY = Duration.ofSeconds(10);
-
   /** A block that a peer reported fewer ticks ago is probably still in flight from the leader. */
   private static final int GRACE_TICKS = 2;
 
@@ -46,7 +40,7 @@ final class ZoneRepair {
 
   private @Nullable RepairRequest request;
   private long requestNanos;
-  private long timeoutNanos = REQUEST_TIMEOUT.toNanos();
+  private long timeoutNanos = WatchtowerLimits.MIN_CATCH_UP_TIMEOUT.toNanos();
   private int peerIndex;
   private long repairedCount;
   private long leaderReleasedHeight;
@@ -93,7 +87,7 @@ final class ZoneRepair {
   @Nullable String describeLostBlocks() {
     ZoneFence fence = tracker.getFence();
     // The fallback pays without them, and this node must stay usable for its other zones.
-    return getNanos() - lastSuppliedNanos < ALERT_DELAY.toNanos()
+    return getNanos() - lastSuppliedNanos < WatchtowerLimits.LOST_BLOCK_ALERT_DELAY.toNanos()
             || (fence != null && fence.disputes().isInFallback())
         ? null
         : "zone %d has released block %d, but no watchtower or replica supplies block %d"
@@ -108,7 +102,7 @@ final class ZoneRepair {
     if (request != null && getNanos() - requestNanos > timeoutNanos) {
       // The peer is tried again after its next heartbeat.
       offeredHeights[peerIndex] = 0;
-      timeoutNanos = Math.min(2 * timeoutNanos, MAX_REQUEST_TIMEOUT.toNanos());
+      timeoutNanos = Math.min(2 * timeoutNanos, WatchtowerLimits.MAX_CATCH_UP_TIMEOUT.toNanos());
       request = null;
       selectNextPeer();
     }
@@ -132,7 +126,7 @@ final class ZoneRepair {
     long fromHeight = inbox.getFirstMissingHeight();
     if (fromHeight > getKnownReleasedHeight() || fromHeight <= offerHistory.getLast()) {
       lastSuppliedNanos = getNanos();
-      nextBackfillNanos = lastSuppliedNanos + BACKFILL_DELAY.toNanos();
+      nextBackfillNanos = lastSuppliedNanos + WatchtowerLimits.REPLICA_BACKFILL_DELAY.toNanos();
     } else if (!backfilling && getNanos() - nextBackfillNanos >= 0 && inbox.hasRepairCapacity()) {
       backfilling = true;
       int zone = chain.getZone();
@@ -148,7 +142,7 @@ final class ZoneRepair {
   private void receiveBackfill(List<DecodedBlock> blocks) {
     backfilling = false;
     if (blocks.isEmpty()) {
-      nextBackfillNanos = getNanos() + BACKFILL_DELAY.toNanos();
+      nextBackfillNanos = getNanos() + WatchtowerLimits.REPLICA_BACKFILL_DELAY.toNanos();
       return;
     }
     lastSuppliedNanos = getNanos();
@@ -192,7 +186,8 @@ final class ZoneRepair {
       return;
     }
     request = null;
-    timeoutNanos = Math.max(REQUEST_TIMEOUT.toNanos(), 4 * (getNanos() - requestNanos));
+    timeoutNanos =
+        Math.max(WatchtowerLimits.MIN_CATCH_UP_TIMEOUT.toNanos(), 4 * (getNanos() - requestNanos));
     ZoneFence fence = tracker.getFence();
     if (fence == null || fence.getGeneration() != response.request().generation()) {
       return;

@@ -14,6 +14,7 @@ import io.nereid.watchtower.acceptor.PeerTopics.ChainReport;
 import io.nereid.watchtower.acceptor.ZoneChain.StoredBlock;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.ZoneHead;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,9 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ZoneStore {
   private static final Logger LOG = LoggerFactory.getLogger(ZoneStore.class);
-  private static final long MAX_UNRELEASED_BYTES = 64 << 20;
-  private static final int MAX_EARLY_RELEASES = 1_024;
-  private static final int MAX_COMPARISONS = 4;
 
   private final AcceptorContext context;
   private final BlockLog log;
@@ -187,7 +185,8 @@ final class ZoneStore {
   void markReleased(BlockId id) {
     if (chain.containsRecent(id)) {
       releaseUpTo(id.height());
-    } else if (id.height() > chain.getLastHeight() && earlyReleases.size() < MAX_EARLY_RELEASES) {
+    } else if (id.height() > chain.getLastHeight()
+        && earlyReleases.size() < WatchtowerLimits.MAX_EARLY_RELEASES) {
       earlyReleases.put(id.height(), id);
     }
   }
@@ -243,7 +242,7 @@ final class ZoneStore {
     while ((slot = inbox.findNextSlot()) != null
         && log.hasCapacity()
         && (slot.source == Source.PEER_RELEASED
-            || chain.getUnreleasedBytes() < MAX_UNRELEASED_BYTES)) {
+            || chain.getUnreleasedBytes() < WatchtowerLimits.MAX_UNRELEASED_BYTES)) {
       appendBlock(Objects.requireNonNull(slot.block), slot.source);
       inbox.removeSlot(slot);
     }
@@ -334,7 +333,7 @@ final class ZoneStore {
       }
       return;
     }
-    if (comparisonCount >= MAX_COMPARISONS) {
+    if (comparisonCount >= WatchtowerLimits.MAX_OPEN_COMPARISONS) {
       return;
     }
     comparisonCount++;

@@ -19,6 +19,7 @@ import io.nereid.watchtower.history.endpoint.PublicReader;
 import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * fails, unless {@code allowsStale}.
  */
 final class ArchiveHistory implements ChannelHistory {
-  private static final int RETRY_AFTER_MILLIS = 200;
-
   private final Map<Integer, PublicReader> readers = new TreeMap<>();
   private final int zoneCount;
   private final WatchtowerClient watchtowers;
@@ -235,6 +234,7 @@ final class ArchiveHistory implements ChannelHistory {
   }
 
   static ApiError createUnavailableError(String message) {
-    return ApiError.ofRetryable(ErrorCode.UNAVAILABLE, message, RETRY_AFTER_MILLIS);
+    return ApiError.ofRetryable(
+        ErrorCode.UNAVAILABLE, message, WatchtowerLimits.READ_RETRY_AFTER_MILLIS);
   }
 }

@@ -9,13 +9,11 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.audit.AuditService;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.List;
 
 /** {@code GET /v1/audit}, with {@code ?after=now} or {@code ?epoch=N}. Owned by the event loop. */
 final class AuditRoute implements Service.Handler<WatchtowerOperations.AuditRead, Bytes> {
-  private static final int MAX_OPEN_EPOCH_READS = 32;
-  private static final int RETRY_AFTER_MILLIS = 500;
-
   private final EventLoop loop;
   private final AuditService audit;
   private final SharedRead newestCut;
@@ -39,12 +37,12 @@ final class AuditRoute implements Service.Handler<WatchtowerOperations.AuditRead
   }
 
   private void readEpoch(long epoch, Reply<Bytes> reply) {
-    if (openEpochReadCount == MAX_OPEN_EPOCH_READS) {
+    if (openEpochReadCount == WatchtowerLimits.MAX_OPEN_EPOCH_READS) {
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.OVERLOADED,
               "too many audits of past epochs are in progress",
-              RETRY_AFTER_MILLIS));
+              WatchtowerLimits.AUDIT_RETRY_AFTER_MILLIS));
     }
     openEpochReadCount++;
     audit.readEpoch(

@@ -10,18 +10,13 @@ import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 
 /**
  * {@code GET /v1/zones/{zone}/hashes/{height}}, with which the operator compares the watchtowers'
  * chains. It omits the signature, since the block may be unreleased.
  */
 final class BlockHashRoute implements Service.Handler<WatchtowerOperations.BlockHashRead, BlockId> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-  /** A lookup can leave a task in the acceptor's feed, which the last blocks' claims need too. */
-  private static final int MAX_OPEN_LOOKUPS = 256;
-
   private final EventLoop loop;
   private final ArchiveHistory history;
   private int openLookupCount;
@@ -37,12 +32,13 @@ final class BlockHashRoute implements Service.Handler<WatchtowerOperations.Block
     ZoneArchive archive = history.getArchive(read.zone());
     ApiError unavailable =
         ArchiveHistory.createUnavailableError("block " + height + " cannot be read now");
-    if (openLookupCount >= MAX_OPEN_LOOKUPS) {
+    if (openLookupCount >= WatchtowerLimits.MAX_OPEN_HASH_LOOKUPS) {
       reply.fail(unavailable);
       return;
     }
     openLookupCount++;
-    Cancellable timeout = loop.schedule(TIMEOUT, () -> reply.fail(unavailable));
+    Cancellable timeout =
+        loop.schedule(WatchtowerLimits.BLOCK_HASH_TIMEOUT, () -> reply.fail(unavailable));
     archive.lookUpHeader(
         height,
         signed -> {

@@ -13,6 +13,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.history.endpoint.PublicReader;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -21,9 +22,6 @@ import java.util.function.Supplier;
  * of history pages, so a slow or greedy reader delays no payment and no exit.
  */
 final class FeedRoute implements Service.Handler<GrantOperations.FeedRead, Bytes> {
-  /** Bounds the memory of the pages that are being built. */
-  private static final int MAX_OPEN_READS = 256;
-
   private final EventLoop loop;
   private final Hash networkId;
   private final Supplier<Permissions> permissions;
@@ -49,10 +47,12 @@ final class FeedRoute implements Service.Handler<GrantOperations.FeedRead, Bytes
       reply.succeed(GrantOperations.READ_FEED.encodeResult(new FeedPage(List.of())));
       return;
     }
-    if (openReadCount >= MAX_OPEN_READS) {
+    if (openReadCount >= WatchtowerLimits.MAX_OPEN_FEED_READS) {
       reply.fail(
           ApiError.ofRetryable(
-              ErrorCode.OVERLOADED, MAX_OPEN_READS + " reads of the feed are in progress", 100));
+              ErrorCode.OVERLOADED,
+              WatchtowerLimits.MAX_OPEN_FEED_READS + " reads of the feed are in progress",
+              100));
       return;
     }
     openReadCount++;

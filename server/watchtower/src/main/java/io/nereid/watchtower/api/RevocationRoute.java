@@ -12,6 +12,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.endpoint.SealedRevocations;
 import io.nereid.watchtower.history.read.ZoneHistory;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,9 +20,6 @@ import java.util.function.Consumer;
 
 /** {@code POST /v1/revocations} for a sealed zone. Owned by the event loop. */
 final class RevocationRoute implements Service.Handler<Revocation, Revocation> {
-  /** Bounds the syncs that one owner causes. */
-  private static final int INTERVAL_MILLIS = 100;
-
   private enum Admission {
     BAD_SIGNATURE,
     OPEN_CHANNEL,
@@ -78,7 +76,7 @@ final class RevocationRoute implements Service.Handler<Revocation, Revocation> {
                     ApiError.ofRetryable(
                         ErrorCode.OVERLOADED,
                         "too many revocations are in progress",
-                        INTERVAL_MILLIS));
+                        WatchtowerLimits.REVOCATION_INTERVAL_MILLIS));
               } else {
                 replicateRevocation(revocations, revocation, reply);
               }
@@ -111,7 +109,9 @@ final class RevocationRoute implements Service.Handler<Revocation, Revocation> {
   private boolean tryAcquireRate(Address channel) {
     boolean isAcquired = recentChannels.add(channel);
     if (isAcquired) {
-      loop.schedule(Duration.ofMillis(INTERVAL_MILLIS), () -> recentChannels.remove(channel));
+      loop.schedule(
+          Duration.ofMillis(WatchtowerLimits.REVOCATION_INTERVAL_MILLIS),
+          () -> recentChannels.remove(channel));
     }
     return isAcquired;
   }

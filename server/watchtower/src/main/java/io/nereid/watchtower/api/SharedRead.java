@@ -6,7 +6,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.audit.AuditProof;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.EventLoop;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,8 +16,6 @@ import java.util.function.Consumer;
  * depend on how many requests a client holds open. Owned by the event loop.
  */
 final class SharedRead {
-  private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
-
   private final EventLoop loop;
   private final Consumer<Reply<AuditProof>> read;
 
@@ -43,7 +41,7 @@ final class SharedRead {
     if (isPaced) {
       List<Reply<Bytes>> replies = waiting;
       waiting = new ArrayList<>();
-      loop.schedule(MIN_INTERVAL, this::startRead);
+      loop.schedule(WatchtowerLimits.MIN_SHARED_READ_INTERVAL, this::startRead);
       read.accept(createReply(loop, replies, () -> {}));
     }
   }

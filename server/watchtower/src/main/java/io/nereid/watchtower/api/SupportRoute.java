@@ -16,6 +16,7 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Router;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * Authorizes a support lookup, logs it durably, and only then searches. Owned by the event loop.
  */
 final class SupportRoute implements Router.Handler {
-  private static final int MAX_QUEUE_LENGTH = 64;
-
   private record Request(SupportLookup lookup, Reply<SupportLookup.Answer> reply) {}
 
   private final EventLoop loop;
@@ -67,7 +66,7 @@ final class SupportRoute implements Router.Handler {
           ErrorCode.UNAUTHORIZED,
           "expires_at is %d, expected %d to %d; check the clock"
               .formatted(terms.expiresAt(), now, now + ReadAuthorization.MAX_LIFETIME_MILLIS));
-    } else if (queue.size() == MAX_QUEUE_LENGTH) {
+    } else if (queue.size() == WatchtowerLimits.MAX_QUEUED_SUPPORT_LOOKUPS) {
       throw new ApiException(
           ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many support lookups are waiting", 200));
     }

@@ -2,6 +2,7 @@ package io.nereid.watchtower.archive;
 
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -18,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * the store serves others counts as damaged.
  */
 public final class GuardedObjectStore implements ObjectStore {
-  /** The probes in which an object must fail before it counts as damaged. */
-  private static final int MAX_FAILED_PROBES = 3;
-
   private static final int MAX_SUSPECT_OBJECTS = 4_096;
 
   private record Read(String key, long offset, int length) {}
@@ -67,7 +65,7 @@ public final class GuardedObjectStore implements ObjectStore {
       throw e;
     } catch (UncheckedIOException e) {
       AtomicInteger count = failedProbeCounts.findValue(read.key);
-      if (count != null && count.get() >= MAX_FAILED_PROBES) {
+      if (count != null && count.get() >= WatchtowerLimits.MAX_FAILED_PROBES) {
         throw new CorruptDataException(String.valueOf(e.getMessage()));
       }
       failedRead = read;

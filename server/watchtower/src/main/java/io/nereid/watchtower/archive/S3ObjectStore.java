@@ -7,6 +7,7 @@ import com.github.davidmoten.aws.lw.client.Response;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.runtime.disk.CorruptDataException;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -27,15 +28,6 @@ import java.util.function.Supplier;
  * and has no default for it or for the credentials.
  */
 public final class S3ObjectStore implements ObjectStore {
-  private static final int TIMEOUT_SECONDS = 5;
-
-  /** No reader waits for a write. */
-  private static final int WRITE_TIMEOUT_SECONDS = 30;
-
-  private static final int TRANSFER_BYTES_PER_SECOND = 256 << 10;
-  private static final int MAX_ATTEMPTS = 3;
-  private static final int MAX_READ_THREADS = 64;
-
   /** The content of a watchtower's {@code archive.json}. */
   public record Settings(
       String endpoint, String region, String bucket, String accessKey, String secretKey) {
@@ -66,7 +58,7 @@ public final class S3ObjectStore implements ObjectStore {
   private final Executor readThreads =
       new ThreadPoolExecutor(
           0,
-          MAX_READ_THREADS,
+          WatchtowerLimits.MAX_BUCKET_READ_THREADS,
           1,
           TimeUnit.MINUTES,
           new SynchronousQueue<>(),
@@ -82,8 +74,8 @@ public final class S3ObjectStore implements ObjectStore {
             .secretKey(settings.secretKey)
             .baseUrlFactory((_, _) -> settings.endpoint)
             .httpClient(new BoundedHttpClient())
-            .readTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-            .retryMaxAttempts(MAX_ATTEMPTS)
+            .readTimeout(WatchtowerLimits.BUCKET_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .retryMaxAttempts(WatchtowerLimits.MAX_BUCKET_ATTEMPTS)
             .retryException(failure -> !(failure instanceof InterruptedIOException))
             .build();
   }
@@ -97,7 +89,8 @@ public final class S3ObjectStore implements ObjectStore {
             .requestBody(content)
             .header("Content-Type", "application/octet-stream")
             .readTimeout(
-                WRITE_TIMEOUT_SECONDS + content.length / TRANSFER_BYTES_PER_SECOND,
+                WatchtowerLimits.BUCKET_WRITE_TIMEOUT_SECONDS
+                    + content.length / WatchtowerLimits.MIN_BUCKET_BYTES_PER_SECOND,
                 TimeUnit.SECONDS);
     callServer("write " + key, request::responseAsBytes);
   }
@@ -108,7 +101,10 @@ public final class S3ObjectStore implements ObjectStore {
         client
             .path(settings.bucket, key)
             .header("Range", "bytes=" + offset + "-" + (offset + length - 1))
-            .readTimeout(TIMEOUT_SECONDS + length / TRANSFER_BYTES_PER_SECOND, TimeUnit.SECONDS);
+            .readTimeout(
+                WatchtowerLimits.BUCKET_TIMEOUT_SECONDS
+                    + length / WatchtowerLimits.MIN_BUCKET_BYTES_PER_SECOND,
+                TimeUnit.SECONDS);
     Response response = callServer("read " + key, request::response);
     int status = response.statusCode();
     if (status == 206 && response.content().length == length) {

@@ -21,6 +21,7 @@ import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.watchtower.audit.CutCollector.Complete;
 import io.nereid.watchtower.audit.CutCollector.Incomplete;
 import io.nereid.watchtower.audit.CutCollector.Result;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,17 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class AuditService {
   private static final Logger LOG = LoggerFactory.getLogger(AuditService.class);
 
-  /** Keeps a recent cut at hand, so that a request need not wait for other watchtowers. */
-  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
-
   private static final int MAX_RECENT_AGE_BLOCKS = 2;
-  private static final Duration VERIFICATION_PERIOD = Duration.ofSeconds(5);
-
-  private static final Duration POLL_PERIOD = Duration.ofMillis(100);
-  private static final Duration LEDGER_TIMEOUT = Duration.ofSeconds(1);
-
-  /** How long a healthy zone may take to close an epoch. */
-  private static final long GRACE_MILLIS = 2_000;
 
   private static final int MAX_CACHED_HEADS = 256;
 
@@ -92,11 +83,12 @@ public final class AuditService {
     this.ledgerAdvancedAtNanos = provedAtNanos;
     this.source = source;
     this.exchange = new ReportExchange(env, topology, source, () -> getLedgerHeight() - 1);
-    this.graceBlocks = Math.ceilDiv(GRACE_MILLIS, genesis.blockIntervalMillis());
+    this.graceBlocks =
+        Math.ceilDiv(WatchtowerLimits.EPOCH_GRACE_MILLIS, genesis.blockIntervalMillis());
     this.nextCutTimeout = Duration.ofMillis(3L * genesis.blockIntervalMillis()).plusSeconds(5);
     ledger.followHead(this::cacheHead);
-    loop.scheduleRepeating(REFRESH_PERIOD, () -> refreshCut(() -> {}));
-    loop.scheduleRepeating(VERIFICATION_PERIOD, this::verifyNewest);
+    loop.scheduleRepeating(WatchtowerLimits.AUDIT_REFRESH_PERIOD, () -> refreshCut(() -> {}));
+    loop.scheduleRepeating(WatchtowerLimits.AUDIT_VERIFICATION_PERIOD, this::verifyNewest);
     env.metrics()
         .registerGauge(
             "nereid_audit_failed",
@@ -169,7 +161,8 @@ public final class AuditService {
           if (cut != null && getEpoch(cut) >= epoch) {
             sendCut(cut, reply);
           } else if (!hasExpired) {
-            loop.schedule(POLL_PERIOD, () -> awaitEpoch(epoch, deadline, reply));
+            loop.schedule(
+                WatchtowerLimits.AUDIT_POLL_PERIOD, () -> awaitEpoch(epoch, deadline, reply));
           } else {
             reply.fail(
                 createUnavailable(
@@ -327,7 +320,7 @@ public final class AuditService {
             }));
     pending.add(
         loop.schedule(
-            LEDGER_TIMEOUT,
+            WatchtowerLimits.AUDIT_LEDGER_TIMEOUT,
             () -> {
               cancelAll.run();
               timeoutCallback.run();

@@ -8,7 +8,7 @@ import io.nereid.protocol.audit.ZoneStatement;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +19,6 @@ import java.util.stream.IntStream;
 
 /** Gathers the cut of one epoch, in rounds of requests. Owned by the event loop. */
 final class CutCollector {
-  private static final Duration ROUND_TIMEOUT = Duration.ofMillis(500);
-  private static final int MAX_ROUNDS = 4;
-
   sealed interface Result {}
 
   /**
@@ -89,7 +86,7 @@ final class CutCollector {
   private void startRound(List<Integer> requestedZones) {
     roundCount++;
     requestedZones.forEach(zone -> zones.get(zone).startRound());
-    Cancellable timeout = loop.schedule(ROUND_TIMEOUT, this::finishRound);
+    Cancellable timeout = loop.schedule(WatchtowerLimits.AUDIT_ROUND_TIMEOUT, this::finishRound);
     Cancellable request =
         exchange.requestReports(
             ledger.getHeight(),
@@ -168,7 +165,7 @@ final class CutCollector {
       callback.accept(new Incomplete(List.of(), graceEpoch));
     } else if (deficits.isEmpty()) {
       callback.accept(new Complete(ledger, statements, missing, awaitsComparison));
-    } else if (roundCount < MAX_ROUNDS) {
+    } else if (roundCount < WatchtowerLimits.MAX_AUDIT_ROUNDS) {
       startRound(List.copyOf(deficits.keySet()));
     } else {
       // The other zones' audit goes on without the books that do not fit, but keeps an overpayment.

@@ -8,6 +8,7 @@ import io.nereid.watchtower.audit.AuditTopics.AttestedResponse;
 import io.nereid.watchtower.audit.AuditTopics.Request;
 import io.nereid.watchtower.audit.AuditTopics.RequestedZone;
 import io.nereid.watchtower.audit.AuditTopics.Response;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,9 +20,6 @@ import java.util.function.LongSupplier;
 
 /** Asks the watchtowers of zones for reports, and answers theirs. Owned by the event loop. */
 final class ReportExchange {
-  private static final int MAX_OPEN_READS = 1_024;
-  private static final int MAX_UNANSWERED_REQUESTS = 3;
-
   private final Environment env;
   private final Topology topology;
   private final ReportSource source;
@@ -91,13 +89,13 @@ final class ReportExchange {
 
   /** Returns whether no other watchtower has answered the last requests. */
   boolean isIsolated() {
-    return unansweredRequestCount > MAX_UNANSWERED_REQUESTS;
+    return unansweredRequestCount > WatchtowerLimits.MAX_UNANSWERED_REPORT_REQUESTS;
   }
 
   private void answerRequest(Request request, Consumer<AttestedResponse> sender) {
     for (RequestedZone requested : request.zones()) {
       int zone = requested.zone();
-      if (source.hasZone(zone) && openReadCount < MAX_OPEN_READS) {
+      if (source.hasZone(zone) && openReadCount < WatchtowerLimits.MAX_OPEN_REPORT_READS) {
         openReadCount++;
         source.readAttestedReport(
             zone,

@@ -12,7 +12,7 @@ import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.duty.Duties;
 import io.nereid.watchtower.history.endpoint.PublicReader;
 import io.nereid.watchtower.history.read.ZoneArchive;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReportSource {
   /** A zone that is less far behind may be about to close the epoch with a failing checkpoint. */
   private static final int MIN_MISSED_EPOCHS = 2;
-
-  /**
-   * Most of a round of {@link CutCollector}, since the zone is unproved without the update. The
-   * rest lets the exits' attestation arrive even then.
-   */
-  private static final Duration UPDATE_TIMEOUT = Duration.ofMillis(400);
 
   private final Map<Integer, PublicReader> readers = new HashMap<>();
   private final Map<Integer, RecentCheckpoints> recentCheckpoints = new HashMap<>();
@@ -102,7 +96,7 @@ public final class ReportSource {
           }
           Objects.requireNonNull(readers.get(zone))
               .awaitUpdate(
-                  UPDATE_TIMEOUT,
+                  WatchtowerLimits.AUDIT_UPDATE_TIMEOUT,
                   isUpdated -> {
                     if (isUpdated) {
                       readReport(zone, epoch, callback);

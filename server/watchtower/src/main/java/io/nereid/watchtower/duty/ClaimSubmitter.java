@@ -4,6 +4,7 @@ import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.Metrics;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -21,12 +22,8 @@ import org.slf4j.LoggerFactory;
 final class ClaimSubmitter<K> {
   private static final Logger LOG = LoggerFactory.getLogger(ClaimSubmitter.class);
 
-  /** Enough to fill the next blocks, and few enough to resubmit after the ledger restarts. */
-  private static final int MAX_UNCONFIRMED = 1_024;
-
   private static final int BATCH_SIZE = 128;
   private static final int MAX_OPEN_BATCHES = 2;
-  private static final Duration READ_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Builds the claims of the {@code keys} that still need one, or null if it cannot now. */
   interface ClaimBuilder<K> {
@@ -95,7 +92,8 @@ final class ClaimSubmitter<K> {
 
   /** Stops retrying {@code key}, because a ledger block reflects its claim. */
   void confirm(K key) {
-    if (unconfirmed.remove(key) && unconfirmed.size() == MAX_UNCONFIRMED - BATCH_SIZE) {
+    if (unconfirmed.remove(key)
+        && unconfirmed.size() == WatchtowerLimits.MAX_UNCONFIRMED_CLAIMS - BATCH_SIZE) {
       loop.execute(this::startBatches);
     }
   }
@@ -103,7 +101,8 @@ final class ClaimSubmitter<K> {
   private void startBatches() {
     while (!paused && openBatches.size() < MAX_OPEN_BATCHES) {
       Set<K> keys = new LinkedHashSet<>(unconfirmed.removeDue(BATCH_SIZE));
-      if (unconfirmed.size() + keys.size() <= MAX_UNCONFIRMED - BATCH_SIZE) {
+      if (unconfirmed.size() + keys.size()
+          <= WatchtowerLimits.MAX_UNCONFIRMED_CLAIMS - BATCH_SIZE) {
         keys.addAll(waiting.removeDue(BATCH_SIZE - keys.size()));
       }
       if (keys.isEmpty()) {
@@ -116,8 +115,8 @@ final class ClaimSubmitter<K> {
 
   private void submitClaims(Set<K> keys, @Nullable Claims<K> claims) {
     if (claims == null) {
-      keys.forEach(key -> waiting.add(key, READ_RETRY_DELAY));
-      loop.schedule(READ_RETRY_DELAY, () -> finishBatch(keys));
+      keys.forEach(key -> waiting.add(key, WatchtowerLimits.CLAIM_READ_RETRY_DELAY));
+      loop.schedule(WatchtowerLimits.CLAIM_READ_RETRY_DELAY, () -> finishBatch(keys));
       return;
     }
     claims.unreadKeys().forEach(key -> waiting.add(key, Duration.ZERO));

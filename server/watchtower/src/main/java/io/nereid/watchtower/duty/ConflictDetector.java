@@ -11,7 +11,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,17 +26,7 @@ import org.jspecify.annotations.Nullable;
  * costs one table lookup for each debit. Owned by the event loop. See journal/stolen-keys.md.
  */
 final class ConflictDetector {
-  /** 16 MiB, for 1,572,864 channels. */
-  private static final int MAX_TABLE_SLOTS = 1 << 21;
-
-  private static final int MAX_QUEUE_LENGTH = 1_024;
-
-  /** While the table is incomplete, one debit of each channel waits: at most about 30 MB. */
-  private static final int MAX_FIRST_DEBITS = 1 << 18;
-
   private static final int MAX_ARRIVALS = 64;
-  private static final int LOOKUPS_PER_TICK = 20;
-  private static final Duration TICK_PERIOD = Duration.ofMillis(200);
 
   /** An arrival is looked up after this many ticks, when its block is no longer in flight. */
   private static final int ARRIVAL_TICKS = 5;
@@ -70,9 +60,11 @@ final class ConflictDetector {
     this.archive = context.archive();
     this.context = context;
     this.duty = duty;
-    this.sequences = new SequenceTable(context.env().loop().getRandom(), MAX_TABLE_SLOTS);
+    this.sequences =
+        new SequenceTable(
+            context.env().loop().getRandom(), WatchtowerLimits.MAX_CONFLICT_TABLE_SLOTS);
     this.isTableComplete = archive.getHead() == null;
-    context.env().loop().scheduleRepeating(TICK_PERIOD, this::tick);
+    context.env().loop().scheduleRepeating(WatchtowerLimits.CONFLICT_TICK_PERIOD, this::tick);
     context
         .env()
         .metrics()
@@ -88,13 +80,18 @@ final class ConflictDetector {
   void checkDebit(Transfer terms) {
     SequenceTable.Result result = sequences.addSequence(terms.sender().key(), terms.sequence());
     if (result == SequenceTable.Result.NOT_HIGHER) {
-      enqueue(suspects, new Lookup(terms.sender(), terms.sequence(), null), MAX_QUEUE_LENGTH);
+      enqueue(
+          suspects,
+          new Lookup(terms.sender(), terms.sequence(), null),
+          WatchtowerLimits.MAX_QUEUED_CONFLICT_LOOKUPS);
     } else if (result == SequenceTable.Result.ABSENT
         && (!isTableComplete || sequences.hasEvicted())) {
       enqueue(
           unchecked,
           new Lookup(terms.sender(), terms.sequence(), null),
-          isTableComplete ? MAX_QUEUE_LENGTH : MAX_FIRST_DEBITS);
+          isTableComplete
+              ? WatchtowerLimits.MAX_QUEUED_CONFLICT_LOOKUPS
+              : WatchtowerLimits.MAX_FIRST_DEBITS);
     }
   }
 
@@ -144,7 +141,9 @@ final class ConflictDetector {
     }
     arrivals.removeIf(this::isInChain);
     if (++tickCount % ARRIVAL_TICKS == 0) {
-      for (int count = Math.min(arrivals.size(), LOOKUPS_PER_TICK); count > 0; count--) {
+      for (int count = Math.min(arrivals.size(), WatchtowerLimits.CONFLICT_LOOKUPS_PER_TICK);
+          count > 0;
+          count--) {
         compareArrival(arrivals.removeFirst());
       }
     }
@@ -180,7 +179,10 @@ final class ConflictDetector {
     try {
       DebitEvidence debit = Objects.requireNonNull(arrival.block.getCreditRecord(index).debit());
       Transfer terms = debit.terms();
-      enqueue(suspects, new Lookup(terms.sender(), terms.sequence(), debit), MAX_QUEUE_LENGTH);
+      enqueue(
+          suspects,
+          new Lookup(terms.sender(), terms.sequence(), debit),
+          WatchtowerLimits.MAX_QUEUED_CONFLICT_LOOKUPS);
     } catch (MalformedException | VerificationException e) {
       // The other zone signed an invalid proof, which says nothing about this zone's key.
       arrivals.removeLast();
@@ -192,7 +194,8 @@ final class ConflictDetector {
       return;
     }
     List<Lookup> batch = new ArrayList<>();
-    while (batch.size() < LOOKUPS_PER_TICK && !(suspects.isEmpty() && unchecked.isEmpty())) {
+    while (batch.size() < WatchtowerLimits.CONFLICT_LOOKUPS_PER_TICK
+        && !(suspects.isEmpty() && unchecked.isEmpty())) {
       batch.add((suspects.isEmpty() ? unchecked : suspects).removeFirst());
     }
     reading = true;
@@ -201,7 +204,8 @@ final class ConflictDetector {
         proofs -> {
           reading = false;
           if (proofs == null) {
-            batch.forEach(lookup -> enqueue(suspects, lookup, MAX_QUEUE_LENGTH));
+            batch.forEach(
+                lookup -> enqueue(suspects, lookup, WatchtowerLimits.MAX_QUEUED_CONFLICT_LOOKUPS));
           } else {
             proofs.forEach(duty::addConflict);
           }

@@ -14,6 +14,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.history.read.ZoneArchive;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 public final class Duties {
-  private static final Duration TOTALS_CHECK_PERIOD = Duration.ofSeconds(1);
-  private static final Duration TOTALS_FLUSH_INTERVAL = Duration.ofMillis(100);
-
   private final LedgerClient ledger;
   private final Map<Integer, ZoneDuties> zones = new TreeMap<>();
   private boolean started;
@@ -89,7 +87,8 @@ public final class Duties {
     Consumer<Boolean> repeat =
         progressed ->
             loop.schedule(
-                progressed ? Duration.ZERO : TOTALS_CHECK_PERIOD, () -> completeTotals(loop));
+                progressed ? Duration.ZERO : WatchtowerLimits.TOTALS_CHECK_PERIOD,
+                () -> completeTotals(loop));
     if (incomplete.isEmpty()) {
       repeat.accept(false);
     } else {
@@ -108,10 +107,11 @@ public final class Duties {
             .filter(TotalsTable::isFlushDue)
             .toList();
     if (due.isEmpty()) {
-      loop.schedule(TOTALS_CHECK_PERIOD, () -> flushTotals(loop));
+      loop.schedule(WatchtowerLimits.TOTALS_CHECK_PERIOD, () -> flushTotals(loop));
     } else {
       due.get(loop.getRandom().nextInt(due.size()))
-          .flush(() -> loop.schedule(TOTALS_FLUSH_INTERVAL, () -> flushTotals(loop)));
+          .flush(
+              () -> loop.schedule(WatchtowerLimits.TOTALS_FLUSH_INTERVAL, () -> flushTotals(loop)));
     }
   }
 

@@ -13,7 +13,7 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,10 +30,6 @@ record DutyContext(
     ZoneArchive archive,
     List<NodeId> watchtowers,
     Schedule schedule) {
-  /**
-   * On slow storage a whole batch would hold a read thread for minutes, and starve other duties.
-   */
-  private static final long MAX_READ_NANOS = Duration.ofMillis(250).toNanos();
 
   int zone() {
     return archive.getZone();
@@ -77,7 +73,8 @@ record DutyContext(
           Map<K, Claim> claims = new HashMap<>();
           long startNanos = env.loop().nanoTime();
           int readCount = 0;
-          while (readCount < keys.size() && env.loop().nanoTime() - startNanos < MAX_READ_NANOS) {
+          while (readCount < keys.size()
+              && env.loop().nanoTime() - startNanos < WatchtowerLimits.MAX_DUTY_READ_NANOS) {
             K key = keys.get(readCount++);
             Claim claim = builder.apply(history, key);
             if (claim != null) {

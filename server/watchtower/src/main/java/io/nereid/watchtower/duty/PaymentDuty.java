@@ -2,6 +2,7 @@ package io.nereid.watchtower.duty;
 
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PaymentDuty {
   private static final int BATCH_SIZE = Claim.Payments.MAX_PAYMENTS;
-
-  /** More than the ledger's lane takes of one link between two polls of the cursors. */
-  private static final int MAX_QUEUED_BATCHES = 64;
 
   /** The transfers after {@code index * BATCH_SIZE}. Every watchtower cuts the same batches. */
   private record Batch(LinkSide side, long index) {}
@@ -39,7 +37,10 @@ final class PaymentDuty {
       if (settledCount < transferCount
           && (context.getAccount().isSealed() || context.getLedgerHead().isSealed(side.peer()))) {
         long first = settledCount / BATCH_SIZE;
-        long end = Math.min(Math.ceilDiv(transferCount, BATCH_SIZE), first + MAX_QUEUED_BATCHES);
+        long end =
+            Math.min(
+                Math.ceilDiv(transferCount, BATCH_SIZE),
+                first + WatchtowerLimits.MAX_QUEUED_PAYMENT_BATCHES);
         for (long index = first; index < end; index++) {
           queue.addOnce(new Batch(side, index), context.schedule().getDelay(index));
         }

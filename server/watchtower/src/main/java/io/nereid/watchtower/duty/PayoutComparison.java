@@ -9,7 +9,7 @@ import io.nereid.protocol.ledger.ExitTotals;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.read.ArchiveStatus;
 import io.nereid.watchtower.history.read.ZoneArchive;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,7 +29,6 @@ final class PayoutComparison {
   private static final int MIN_TABLE_BATCH = 16;
 
   private static final int MAX_TABLE_BATCH = 65_536;
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** Every channel's totals at the actionable head. */
   interface TotalsSource {
@@ -125,7 +124,7 @@ final class PayoutComparison {
   private void readBatchAfterBackfill() {
     ArchiveStatus status = archive.getStatus();
     if (status.awaitingBackfill()) {
-      loop.schedule(RETRY_DELAY, this::readBatchAfterBackfill);
+      loop.schedule(WatchtowerLimits.PAYOUT_RETRY_DELAY, this::readBatchAfterBackfill);
     } else {
       readBatch(status.stored().height(), status.booksHeight());
     }
@@ -156,7 +155,8 @@ final class PayoutComparison {
         channels,
         totals -> {
           if (totals == null || (omitsBlocks && hasOverpayment(totals))) {
-            loop.schedule(RETRY_DELAY, () -> readBatch(syncedHeight, booksHeight));
+            loop.schedule(
+                WatchtowerLimits.PAYOUT_RETRY_DELAY, () -> readBatch(syncedHeight, booksHeight));
             return;
           }
           for (int i = 0; i < totals.size(); i++) {

@@ -10,6 +10,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneDisputes;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.read.ZoneHistory;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceiptDuty {
   private static final int PAGE_SIZE = Claim.Payments.MAX_PAYMENTS;
-  private static final int MAX_PENDING_CLAIMS = 32;
-
-  /** A scan can take hours, so it pauses for this multiple of each read's duration. */
-  private static final int PAUSE_FACTOR = 4;
 
   /** The transfer of state {@code query}, if it was countersigned at {@code minHeight} or later. */
   private record Candidate(PageQuery query, long minHeight) {}
@@ -195,7 +192,8 @@ final class ReceiptDuty {
     void readDebits() {
       if (pageEnd == 0) {
         return;
-      } else if ((side.incoming() ? debitQueue : queue).countPending() >= MAX_PENDING_CLAIMS) {
+      } else if ((side.incoming() ? debitQueue : queue).countPending()
+          >= WatchtowerLimits.MAX_PENDING_RECEIPT_CLAIMS) {
         retryLater();
         return;
       }
@@ -243,7 +241,9 @@ final class ReceiptDuty {
                 if (nextSequence > pageEnd) {
                   startPage(Math.max(0, pageEnd - PAGE_SIZE));
                 }
-                loop.schedule(readDuration.multipliedBy(PAUSE_FACTOR), this::readDebits);
+                loop.schedule(
+                    readDuration.multipliedBy(WatchtowerLimits.RECEIPT_SCAN_PAUSE_FACTOR),
+                    this::readDebits);
               });
     }
 

@@ -15,7 +15,7 @@ import io.nereid.runtime.disk.AtomicFile;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.watchtower.history.read.ZoneArchive;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -41,9 +41,6 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
 
   /** A flush rewrites the file, so the new rows must be at least this part of its size. */
   private static final int FILE_BYTES_PER_NEW_BYTE = 2;
-
-  /** Bounds the age of the blocks that a restart reads for an idle zone, which keeps them local. */
-  private static final Duration FLUSH_PERIOD = Duration.ofMinutes(10);
 
   /** The rows include every block up to {@code height}, and possibly later ones. */
   private record Content(long height, Bytes rows) {
@@ -243,7 +240,7 @@ final class TotalsTable implements PayoutComparison.TotalsSource {
     return !busy
         && ((newRows.getAddedByteCount() >= MIN_FLUSH_BYTES
                 && newRows.getByteCount() >= fileBytes / FILE_BYTES_PER_NEW_BYTE)
-            || loop.nanoTime() - flushedNanos >= FLUSH_PERIOD.toNanos());
+            || loop.nanoTime() - flushedNanos >= WatchtowerLimits.TOTALS_FLUSH_PERIOD.toNanos());
   }
 
   /** Merges the new rows into the file. No other operation may be in progress. */

@@ -3,6 +3,7 @@ package io.nereid.watchtower.duty;
 import io.nereid.protocol.api.CursorView;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.ledger.Claim;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Files one claim for each of the zone's withdrawals. */
 final class WithdrawalDuty {
-  /** How far beyond the first unaccepted withdrawal claims are queued. */
-  private static final int WINDOW_SIZE = 2_048;
-
   private final DutyContext context;
   private final ClaimSubmitter<Long> queue;
   private final Set<Long> acceptedAboveNext = new HashSet<>();
@@ -53,7 +51,9 @@ final class WithdrawalDuty {
       nextSequence++;
     }
     long last =
-        Math.min(context.getLink(Address.LEDGER_ZONE).sentCount(), nextSequence + WINDOW_SIZE);
+        Math.min(
+            context.getLink(Address.LEDGER_ZONE).sentCount(),
+            nextSequence + WatchtowerLimits.WITHDRAWAL_WINDOW_SIZE);
     for (long sequence = Math.max(nextSequence, enqueuedSequence + 1);
         sequence <= last;
         sequence++) {

@@ -6,7 +6,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.acceptor.Lease;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * a head that the ledger answered. Owned by the event loop.
  */
 final class LedgerLease {
-  private static final int RENEWALS_PER_LEASE = 8;
-  private static final Duration MAX_RENEWAL_PERIOD = Duration.ofSeconds(10);
-
   private final EventLoop loop;
   private final LedgerClient ledger;
   private final BiConsumer<LedgerHead, Lease> onHead;
@@ -38,7 +35,10 @@ final class LedgerLease {
     this.leaseNanos =
         TimeUnit.MILLISECONDS.toNanos(
             (long) genesis.blockIntervalMillis() * genesis.challengeWindow() / 2);
-    this.renewalNanos = Math.min(leaseNanos / RENEWALS_PER_LEASE, MAX_RENEWAL_PERIOD.toNanos());
+    this.renewalNanos =
+        Math.min(
+            leaseNanos / WatchtowerLimits.RENEWALS_PER_LEASE,
+            WatchtowerLimits.MAX_LEASE_RENEWAL_PERIOD.toNanos());
     ledger.followHead(
         head -> {
           if (lease.isGranted()) {

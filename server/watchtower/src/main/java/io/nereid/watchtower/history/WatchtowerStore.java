@@ -46,7 +46,7 @@ import io.nereid.watchtower.history.repair.BlockFetcher;
 import io.nereid.watchtower.history.repair.SnapshotRepair;
 import io.nereid.watchtower.history.repair.StoreRepair;
 import io.nereid.watchtower.history.trim.LogTrimmer;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +61,6 @@ import org.jspecify.annotations.Nullable;
  * ledger heads to the history of each zone. Owned by history's loop.
  */
 public final class WatchtowerStore implements History {
-  private static final Duration TICK_PERIOD = Duration.ofMillis(50);
-
   /** With this, the state cache reaches about as far back as the local log. */
   private static final int LOG_BYTES_PER_CACHED_BYTE = 4;
 
@@ -126,7 +124,7 @@ public final class WatchtowerStore implements History {
     startTrimming(options);
     StoreMetrics.registerStore(context);
     store.getAcceptor().start(loop);
-    loop.scheduleRepeating(TICK_PERIOD, this::tick);
+    loop.scheduleRepeating(WatchtowerLimits.HISTORY_TICK_PERIOD, this::tick);
     tick();
   }
 

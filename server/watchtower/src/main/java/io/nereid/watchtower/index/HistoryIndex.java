@@ -5,7 +5,7 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -36,8 +36,6 @@ public final class HistoryIndex {
    * A larger run would be archived too late.
    */
   private static final int LOCAL_RUN_DIVISOR = 4;
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final IndexStorage storage;
@@ -347,7 +345,7 @@ public final class HistoryIndex {
         },
         () -> {
           if (isArchiveUnavailable.get()) {
-            loop.schedule(RETRY_DELAY, () -> finishRebuild(builder));
+            loop.schedule(WatchtowerLimits.INDEX_INSTALL_RETRY_DELAY, () -> finishRebuild(builder));
           } else if (result.isEmpty()) {
             cancelRebuild(builder);
           } else {
@@ -358,7 +356,8 @@ public final class HistoryIndex {
 
   private void installRebuiltRun(RunBuilder builder, @Nullable Run output) {
     if (lockedRuns.contains(builder.getDamagedRun())) {
-      loop.schedule(RETRY_DELAY, () -> installRebuiltRun(builder, output));
+      loop.schedule(
+          WatchtowerLimits.INDEX_INSTALL_RETRY_DELAY, () -> installRebuiltRun(builder, output));
       return;
     }
     if (needsRebuild(builder) && output != null && builder.isPartial()) {

@@ -4,7 +4,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.watchtower.archive.ArchiveUnavailableException;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +27,6 @@ public final class IndexArchiver {
   static final int MAX_LEVEL = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(IndexArchiver.class);
-  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final HistoryIndex index;
@@ -55,7 +54,7 @@ public final class IndexArchiver {
     this.isArchivable = isArchivable;
     this.suffixStartFinder = suffixStartFinder;
     this.hasUnusedObjects = !index.listRuns(true).isEmpty();
-    loop.schedule(CHECK_PERIOD, this::startNextJob);
+    loop.schedule(WatchtowerLimits.INDEX_ARCHIVE_CHECK_PERIOD, this::startNextJob);
   }
 
   /** Returns why the last job could not use the archive, or null. */
@@ -69,7 +68,7 @@ public final class IndexArchiver {
         deleteUnusedObjects();
       } else {
         failure = null;
-        loop.schedule(CHECK_PERIOD, this::startNextJob);
+        loop.schedule(WatchtowerLimits.INDEX_ARCHIVE_CHECK_PERIOD, this::startNextJob);
       }
     }
   }
@@ -146,7 +145,7 @@ public final class IndexArchiver {
           view.close();
           index.unlockRuns(lockedRuns);
           if (result == null) {
-            loop.schedule(CHECK_PERIOD, this::deleteUnusedObjects);
+            loop.schedule(WatchtowerLimits.INDEX_ARCHIVE_CHECK_PERIOD, this::deleteUnusedObjects);
           } else {
             failure = null;
             installer.accept(result);
@@ -164,7 +163,7 @@ public final class IndexArchiver {
           // After the listing, so that a rebuild that has written a listed object is not missed.
           Set<String> usedIds = index.listUsedArchivedIds();
           if (names == null || usedIds == null) {
-            loop.schedule(CHECK_PERIOD, this::startNextJob);
+            loop.schedule(WatchtowerLimits.INDEX_ARCHIVE_CHECK_PERIOD, this::startNextJob);
             return;
           }
           rebuiltCount = index.getRebuiltCount();
@@ -180,7 +179,7 @@ public final class IndexArchiver {
               },
               deleted -> {
                 hasUnusedObjects = deleted == null || !isLastPass;
-                loop.schedule(CHECK_PERIOD, this::startNextJob);
+                loop.schedule(WatchtowerLimits.INDEX_ARCHIVE_CHECK_PERIOD, this::startNextJob);
               });
         });
   }

@@ -8,6 +8,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries;
 import io.nereid.protocol.evidence.StateEvidence;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,9 +21,6 @@ import java.util.function.Consumer;
  * Joins one zone's debits with their confirmations, as its blocks are released. It may omit any.
  */
 final class FinalStates {
-  /** About 16 MB. Only a link that has stopped holds that many. */
-  static final int MAX_PENDING_DEBITS = 16_384;
-
   private final Consumer<StateRecord> sink;
 
   /** By the recipient's zone, in link order. */
@@ -54,7 +52,7 @@ final class FinalStates {
       sink.accept(record);
       return;
     }
-    if (pendingCount == MAX_PENDING_DEBITS) {
+    if (pendingCount == WatchtowerLimits.MAX_UNCACHED_DEBITS) {
       Collections.max(pendingDebits.values(), Comparator.comparingInt(Deque::size)).clear();
       pendingCount = pendingDebits.values().stream().mapToInt(Deque::size).sum();
     }

@@ -8,8 +8,8 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.disk.Disk;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,17 +25,8 @@ import org.jspecify.annotations.Nullable;
  * journal/history-pages.md.
  */
 public final class StateCache {
-  /** A zone whose pages nobody has read for this long is not copied. */
-  private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
-
-  /** How far from its head a chain is followed. It bounds a page's time on a slow disk. */
-  private static final int MAX_DEPTH = 64;
-
   /** A state from the log costs about as much as this many that the cache skips. */
   private static final int MAX_READS_PER_STATE = 4;
-
-  /** 24 MiB, for the 1,572,864 channels of a zone. */
-  private static final int MAX_TABLE_SLOTS = 1 << 21;
 
   /** A read of the cache, which blocks and may run on any thread. */
   public interface Lookup {
@@ -72,7 +63,9 @@ public final class StateCache {
   /** Takes a zone's next released block. */
   public void addBlock(ProvenBlock block) {
     CachedZone zone = zones.get(block.getHeader().zone());
-    if (zone != null && loop.nanoTime() - zone.lookupNanos < IDLE_TIMEOUT.toNanos()) {
+    if (zone != null
+        && loop.nanoTime() - zone.lookupNanos
+            < WatchtowerLimits.STATE_CACHE_IDLE_TIMEOUT.toNanos()) {
       zone.finalStates.addBlock(block);
     }
   }
@@ -91,7 +84,8 @@ public final class StateCache {
     RecordRing records = ring;
     CachedZone zone = zones.computeIfAbsent(channel.zone(), _ -> new CachedZone(records));
     zone.lookupNanos = loop.nanoTime();
-    if (headSequence - fromSequence >= Math.min(MAX_DEPTH, (long) MAX_READS_PER_STATE * count)) {
+    if (headSequence - fromSequence
+        >= Math.min(WatchtowerLimits.MAX_STATE_CACHE_DEPTH, (long) MAX_READS_PER_STATE * count)) {
       return Lookup.NONE;
     }
     long pointer = zone.pointers.getPointer(channel.key());
@@ -107,7 +101,9 @@ public final class StateCache {
     Map<Long, StateRecord> states = new HashMap<>();
     long pointer = firstPointer;
     for (int depth = 0;
-        depth < MAX_DEPTH && pointer != RecordRing.NO_RECORD && states.size() < count;
+        depth < WatchtowerLimits.MAX_STATE_CACHE_DEPTH
+            && pointer != RecordRing.NO_RECORD
+            && states.size() < count;
         depth++) {
       byte[] record = records.findRecord(pointer);
       if (record == null) {
@@ -141,7 +137,10 @@ public final class StateCache {
     CachedZone(RecordRing records) {
       this.records = records;
       this.pointers =
-          new PointerTable(loop.getRandom().nextLong(), MAX_TABLE_SLOTS, records::isRetained);
+          new PointerTable(
+              loop.getRandom().nextLong(),
+              WatchtowerLimits.MAX_STATE_CACHE_SLOTS,
+              records::isRetained);
     }
 
     private void appendState(StateRecord state) {

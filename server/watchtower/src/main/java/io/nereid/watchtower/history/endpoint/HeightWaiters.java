@@ -2,7 +2,7 @@ package io.nereid.watchtower.history.endpoint;
 
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.read.StoredArchive;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,11 +14,6 @@ import java.util.function.Consumer;
  * through the acceptor, so a query often overtakes it. Owned by the event loop.
  */
 final class HeightWaiters {
-  /** Shorter than the delay after which a caller asks a second watchtower. */
-  private static final Duration TIMEOUT = Duration.ofMillis(40);
-
-  private static final int MAX_WAITERS = 1_024;
-
   private record Waiter(long height, Consumer<Boolean> callback) {}
 
   private final EventLoop loop;
@@ -34,14 +29,14 @@ final class HeightWaiters {
   /** Passes on whether block {@code height} is released, as soon as it is or after a timeout. */
   void awaitHeight(long height, Consumer<Boolean> callback) {
     boolean isReleased = archive.getReleasedHeight() >= height;
-    if (isReleased || waiters.size() >= MAX_WAITERS) {
+    if (isReleased || waiters.size() >= WatchtowerLimits.MAX_HEIGHT_WAITERS) {
       callback.accept(isReleased);
       return;
     }
     Waiter waiter = new Waiter(height, callback);
     waiters.add(waiter);
     loop.schedule(
-        TIMEOUT,
+        WatchtowerLimits.HEIGHT_WAIT_TIMEOUT,
         () -> {
           if (waiters.remove(waiter)) {
             callback.accept(false);

@@ -7,6 +7,7 @@ import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.history.read.StoredArchive;
 import io.nereid.watchtower.history.read.ZoneArchive;
 import io.nereid.watchtower.history.read.ZoneHistory;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class PublicReader {
-  private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(1);
-
-  /** Shorter than a round of the collector, which drops later reports. */
-  private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(300);
-
   private final StoreContext context;
   private final StoredArchive archive;
   private final WitnessBarrier barrier;
@@ -64,7 +60,7 @@ public final class PublicReader {
   /** Like {@link ZoneArchive#read}. */
   public <T> void readHistory(
       Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    read(null, ReadPriority.HISTORY, HISTORY_TIMEOUT, query, callback);
+    read(null, ReadPriority.HISTORY, WatchtowerLimits.HISTORY_READ_TIMEOUT, query, callback);
   }
 
   /** Like {@link #readHistory}, in the turn of {@code channel}. */
@@ -73,12 +69,12 @@ public final class PublicReader {
       ReadPriority priority,
       Function<ZoneHistory, @Nullable T> query,
       Consumer<@Nullable T> callback) {
-    read(channel, priority, HISTORY_TIMEOUT, query, callback);
+    read(channel, priority, WatchtowerLimits.HISTORY_READ_TIMEOUT, query, callback);
   }
 
   public <T> void readForAudit(
       Function<ZoneHistory, @Nullable T> query, Consumer<@Nullable T> callback) {
-    read(null, ReadPriority.AUDIT, AUDIT_TIMEOUT, query, callback);
+    read(null, ReadPriority.AUDIT, WatchtowerLimits.AUDIT_READ_TIMEOUT, query, callback);
   }
 
   private <T> void read(

@@ -17,6 +17,7 @@ import io.nereid.watchtower.history.read.HistoryReader;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.history.read.StoredArchive;
 import io.nereid.watchtower.index.IndexView;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,14 +35,7 @@ import org.jspecify.annotations.Nullable;
  * restores them after the loss of a disk. Owned by the event loop.
  */
 public final class SealedRevocations {
-  private static final Duration COPY_PERIOD = Duration.ofSeconds(1);
-  private static final Duration INITIAL_COPY_PERIOD = Duration.ofMillis(100);
-  private static final Duration LAST_ANSWER_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration READ_TIMEOUT = Duration.ofMillis(500);
   private static final int PAGE_SIZE = 64;
-
-  /** Bounds the log, which keeps each revocation for good. The next one revokes all delegates. */
-  private static final int MAX_REVOCATIONS_PER_CHANNEL = 1_000;
 
   private final StoreContext context;
   private final EventLoop loop;
@@ -137,7 +131,7 @@ public final class SealedRevocations {
       if (--pendingCount == 0 || Objects.equals(isRevoked, true)) {
         completeLookup();
       } else if (isRevoked != null) {
-        loop.schedule(LAST_ANSWER_TIMEOUT, this::completeLookup);
+        loop.schedule(WatchtowerLimits.LAST_REVOCATION_ANSWER_TIMEOUT, this::completeLookup);
       }
     }
 
@@ -207,7 +201,8 @@ public final class SealedRevocations {
       } else if (!history.isRevoked(terms)) {
         boolean exceedsLimit =
             !terms.delegate().equals(channel.key())
-                && blocks.countSealedRevocations(channel) >= MAX_REVOCATIONS_PER_CHANNEL;
+                && blocks.countSealedRevocations(channel)
+                    >= WatchtowerLimits.MAX_SEALED_REVOCATIONS_PER_CHANNEL;
         added.add(new StoredRevocation(stored.revocation(), exceedsLimit));
       }
     }
@@ -215,7 +210,10 @@ public final class SealedRevocations {
   }
 
   private void scheduleCopy(NodeId peer, ListRevocations query) {
-    Duration delay = isSealed() && copiedPeers.isEmpty() ? INITIAL_COPY_PERIOD : COPY_PERIOD;
+    Duration delay =
+        isSealed() && copiedPeers.isEmpty()
+            ? WatchtowerLimits.INITIAL_REVOCATION_COPY_PERIOD
+            : WatchtowerLimits.REVOCATION_COPY_PERIOD;
     loop.schedule(delay, () -> copyPage(peer, query));
   }
 
@@ -283,6 +281,14 @@ public final class SealedRevocations {
   }
 
   private <T> void read(Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
-    context.reads().read(zone, null, ReadPriority.RESUBMISSION, READ_TIMEOUT, query, callback);
+    context
+        .reads()
+        .read(
+            zone,
+            null,
+            ReadPriority.RESUBMISSION,
+            WatchtowerLimits.REVOCATION_READ_TIMEOUT,
+            query,
+            callback);
   }
 }

@@ -3,6 +3,7 @@ package io.nereid.watchtower.history.endpoint;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.read.ZoneArchive;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -13,8 +14,6 @@ import java.util.function.Consumer;
  * so requests that time out leave no task in the acceptor's feed. Owned by the event loop.
  */
 final class UpdateWaiters {
-  private static final int MAX_WAITERS = 1_024;
-
   private static final class Waiter {
     final Consumer<Boolean> callback;
     Cancellable timer = () -> {};
@@ -39,7 +38,7 @@ final class UpdateWaiters {
 
   void awaitUpdate(Duration timeout, Consumer<Boolean> callback) {
     Set<Waiter> batch = queuedWaiters;
-    if (batch.size() >= MAX_WAITERS) {
+    if (batch.size() >= WatchtowerLimits.MAX_UPDATE_WAITERS) {
       callback.accept(false);
       return;
     }

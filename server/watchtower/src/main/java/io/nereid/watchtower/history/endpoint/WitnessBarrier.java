@@ -10,7 +10,7 @@ import io.nereid.watchtower.acceptor.AcceptorState;
 import io.nereid.watchtower.acceptor.BlockAcceptor;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.history.read.StoredArchive;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * too. Owned by the event loop.
  */
 public final class WitnessBarrier {
-  private static final Duration TIMEOUT = Duration.ofMillis(800);
-  private static final Duration CONFIRMATION_RETRY_DELAY = Duration.ofMillis(200);
-
   private final EventLoop loop;
   private final WatchtowerClient client;
   private final List<NodeId> watchtowers;
@@ -53,7 +50,7 @@ public final class WitnessBarrier {
   }
 
   private void scheduleConfirmation(NodeId peer) {
-    loop.schedule(CONFIRMATION_RETRY_DELAY, () -> requestConfirmation(peer));
+    loop.schedule(WatchtowerLimits.WITNESS_RETRY_DELAY, () -> requestConfirmation(peer));
   }
 
   /**
@@ -106,7 +103,7 @@ public final class WitnessBarrier {
     rounds.add(round);
     round.timer =
         loop.schedule(
-            TIMEOUT,
+            WatchtowerLimits.WITNESS_TIMEOUT,
             () -> {
               completeRound(round, false);
               advanceRounds();

@@ -11,7 +11,6 @@ import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.RecordLog;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.watchtower.acceptor.BlockAcceptor;
-import io.nereid.watchtower.acceptor.BlockLog;
 import io.nereid.watchtower.acceptor.LogCheckpoint;
 import io.nereid.watchtower.acceptor.LogEvent;
 import io.nereid.watchtower.acceptor.ZoneChain;
@@ -25,6 +24,7 @@ import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.block.ZoneHead;
 import io.nereid.watchtower.index.HistoryIndex;
 import io.nereid.watchtower.index.IndexStorage;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class HistoryStore {
-  private static final int MAX_FLUSH_BACKLOG = 4;
-
   /** Creates the owner of the log's writes, and of the chains at the log's end. */
   public interface AcceptorFactory {
     BlockAcceptor createAcceptor(RecordLog log, Collection<ZoneChain> chains);
@@ -235,7 +233,7 @@ public final class HistoryStore {
 
   /** Returns false while the disk or the index is too far behind to take more notes. */
   public boolean hasCapacity() {
-    return log.getUnsyncedBytes() < BlockLog.MAX_UNSYNCED_BYTES && !isIndexFull;
+    return log.getUnsyncedBytes() < WatchtowerLimits.MAX_UNSYNCED_BYTES && !isIndexFull;
   }
 
   /**
@@ -276,7 +274,7 @@ public final class HistoryStore {
       awaitsCheckpoint = true;
       acceptor.requestCheckpoint();
     }
-    boolean isFull = recordCount >= MAX_FLUSH_BACKLOG * options.flushRecords();
+    boolean isFull = recordCount >= WatchtowerLimits.MAX_FLUSH_BACKLOG * options.flushRecords();
     if (isFull != isIndexFull) {
       isIndexFull = isFull;
       acceptor.setIndexFull(isFull);

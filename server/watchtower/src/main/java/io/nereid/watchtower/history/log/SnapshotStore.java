@@ -15,6 +15,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.Disk;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.disk.ForeignDataException;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +42,6 @@ public final class SnapshotStore {
       Codec.of(Manifest.class)
           .withVersion(
               2, Map.of(1, in -> new Manifest(Codec.of(SnapshotId.class).read(in), List.of())));
-  private static final int MAX_QUEUED_OPERATIONS = 8;
 
   /** Version 1 has no {@code chunkDigests}. */
   private record Manifest(SnapshotId snapshot, List<Hash> chunkDigests) {}
@@ -180,7 +180,7 @@ public final class SnapshotStore {
   }
 
   private void enqueue(Supplier<@Nullable Bytes> work, Consumer<@Nullable Bytes> callback) {
-    if (operations.size() >= MAX_QUEUED_OPERATIONS) {
+    if (operations.size() >= WatchtowerLimits.MAX_QUEUED_SNAPSHOT_OPERATIONS) {
       callback.accept(null);
       return;
     }

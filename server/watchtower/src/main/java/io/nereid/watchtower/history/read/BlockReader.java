@@ -24,6 +24,7 @@ import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -211,7 +212,7 @@ public final class BlockReader implements ProvenEntries.PeerBlocks {
   public List<Bytes> readPayloads(long fromHeight, long toHeight) {
     List<Bytes> payloads = new ArrayList<>();
     long byteCount = 0;
-    for (IndexEntry entry : listBlockEntries(fromHeight, BlockBatches.MAX_BLOCKS)) {
+    for (IndexEntry entry : listBlockEntries(fromHeight, WatchtowerLimits.MAX_BATCH_BLOCKS)) {
       if (entry.sequence() > toHeight) {
         break;
       }

@@ -10,6 +10,7 @@ import io.nereid.watchtower.archive.LruCache;
 import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -68,9 +69,9 @@ final class CanonicalReferenceScans {
       scan = new Scan(lastSequence + 1, lastSequence, List.of());
     }
     long startNanos = loop.nanoTime();
-    long byteLimit = blocks.getReadBytes() + HistoryReader.MAX_PAGE_READ_BYTES;
+    long byteLimit = blocks.getReadBytes() + WatchtowerLimits.MAX_PAGE_READ_BYTES;
     while (scan.firstSequence > query.from()) {
-      if (loop.nanoTime() - startNanos > HistoryReader.MAX_PAGE_NANOS
+      if (loop.nanoTime() - startNanos > WatchtowerLimits.MAX_PAGE_NANOS
           || blocks.getReadBytes() > byteLimit) {
         throw new UnfinishedScanException();
       }

@@ -32,7 +32,7 @@ import io.nereid.watchtower.history.log.IndexKeys.Kind;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,14 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers history queries from the index and the blocks that it names. */
 public final class HistoryReader implements ZoneHistory {
-  /** A page ends once it has decoded this much, about 40 ms of work. */
-  static final long MAX_PAGE_READ_BYTES = 8 << 20;
-
-  /**
-   * On slow storage a page ends after this time, or no answer would precede its caller's timeout.
-   */
-  static final long MAX_PAGE_NANOS = Duration.ofMillis(100).toNanos();
-
   /** Each page of debits costs its duty a round trip through a ledger block. */
   private static final int MIN_DEBIT_BLOCKS = 8;
 
@@ -413,7 +405,7 @@ public final class HistoryReader implements ZoneHistory {
   }
 
   private <E, T> List<T> readPage(List<E> entries, int minSize, Function<E, T> reader) {
-    long byteLimit = blocks.getReadBytes() + MAX_PAGE_READ_BYTES;
+    long byteLimit = blocks.getReadBytes() + WatchtowerLimits.MAX_PAGE_READ_BYTES;
     long startNanos = loop.nanoTime();
     List<T> page = new ArrayList<>();
     for (E entry : entries) {
@@ -421,7 +413,8 @@ public final class HistoryReader implements ZoneHistory {
       // One more read of average duration must fit, since a read of the archive takes long.
       long nextEndNanos = (loop.nanoTime() - startNanos) * (page.size() + 1) / page.size();
       if (page.size() >= minSize
-          && (blocks.getReadBytes() >= byteLimit || nextEndNanos > MAX_PAGE_NANOS)) {
+          && (blocks.getReadBytes() >= byteLimit
+              || nextEndNanos > WatchtowerLimits.MAX_PAGE_NANOS)) {
         break;
       }
     }

@@ -6,6 +6,7 @@ import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.block.LogNote;
 import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.index.IndexEntry;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class OutlineConverter {
   private static final int STEP_BYTES = 1 << 20;
   private static final int STEP_BLOCKS = 256;
-
-  /** The pause after a step, as a multiple of its duration. */
-  private static final int PAUSE_FACTOR = 3;
-
-  private static final Duration MAX_PAUSE = Duration.ofSeconds(1);
 
   private record Cursor(int zone, long nextHeight) {}
 
@@ -59,7 +55,7 @@ public final class OutlineConverter {
         cursor.zone,
         null,
         ReadPriority.HISTORY,
-        MAX_PAUSE,
+        WatchtowerLimits.MAX_CONVERSION_PAUSE,
         blocks -> convertBlocks(blocks, cursor.nextHeight),
         step -> finishStep(step, loop.nanoTime() - startNanos));
   }
@@ -68,7 +64,7 @@ public final class OutlineConverter {
     Cursor cursor = cursors.removeFirst();
     if (step == null) {
       cursors.add(cursor);
-      loop.schedule(MAX_PAUSE, this::start);
+      loop.schedule(WatchtowerLimits.MAX_CONVERSION_PAUSE, this::start);
       return;
     }
     if (step.next != null) {
@@ -79,7 +75,11 @@ public final class OutlineConverter {
       return;
     }
     step.notes.forEach(store::appendNote);
-    Duration pause = Duration.ofNanos(Math.min(PAUSE_FACTOR * elapsedNanos, MAX_PAUSE.toNanos()));
+    Duration pause =
+        Duration.ofNanos(
+            Math.min(
+                WatchtowerLimits.CONVERSION_PAUSE_FACTOR * elapsedNanos,
+                WatchtowerLimits.MAX_CONVERSION_PAUSE.toNanos()));
     store.flushLog(() -> loop.schedule(pause, this::start));
   }
 

@@ -1,6 +1,7 @@
 package io.nereid.watchtower.history.read;
 
 import io.nereid.protocol.core.Address;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * flood delays another's read by one read. Owned by the event loop.
  */
 final class ReadLane<R> {
-  private static final int MAX_QUEUED_READS = 16_384;
   private static final int MAX_BATCH_READS = 16;
 
   /** A read is answered only when its batch ends, and no other lane has that thread until then. */
@@ -36,7 +36,7 @@ final class ReadLane<R> {
     Deque<R> own = queues.get(Optional.ofNullable(channel));
     long turnCount = own == null ? 1 : own.size() + 1;
     long precedingCount = Math.min(queuedCount, turnCount * queues.size());
-    return queuedCount < MAX_QUEUED_READS
+    return queuedCount < WatchtowerLimits.MAX_QUEUED_READS
         && precedingCount / threadCount * meanReadNanos <= timeout.toNanos();
   }
 

@@ -13,6 +13,7 @@ import io.nereid.watchtower.archive.LruCache;
 import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.BlockReader.CorruptBlockException;
 import io.nereid.watchtower.index.IndexView;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,8 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReadPool {
   private static final Logger LOG = LoggerFactory.getLogger(ReadPool.class);
-  private static final int SHARED_THREAD_COUNT = 4;
-  private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(3);
 
   /** Learns of a block that must be copied from a peer. */
   public interface CorruptionListener {
@@ -71,7 +70,13 @@ public final class ReadPool {
   /** Runs a read of {@link ReadPriority#SETTLEMENT}. */
   public <T> void read(
       int zone, Function<BlockReader, @Nullable T> query, Consumer<@Nullable T> callback) {
-    read(zone, null, ReadPriority.SETTLEMENT, SETTLEMENT_TIMEOUT, query, callback);
+    read(
+        zone,
+        null,
+        ReadPriority.SETTLEMENT,
+        WatchtowerLimits.SETTLEMENT_READ_TIMEOUT,
+        query,
+        callback);
   }
 
   /**
@@ -138,7 +143,7 @@ public final class ReadPool {
   private void startBatches() {
     for (ReadLane<Read<?>> lane : lanes.values()) {
       while (lane.getQueuedCount() > 0
-          && (lane.runningCount == 0 || runningCount < SHARED_THREAD_COUNT)) {
+          && (lane.runningCount == 0 || runningCount < WatchtowerLimits.SHARED_READ_THREAD_COUNT)) {
         List<Read<?>> batch = takeBatch(lane);
         if (!batch.isEmpty()) {
           runBatch(lane, batch);
@@ -149,7 +154,7 @@ public final class ReadPool {
 
   private List<Read<?>> takeBatch(ReadLane<Read<?>> lane) {
     List<Read<?>> batch = new ArrayList<>();
-    int batchSize = lane.getBatchSize(SHARED_THREAD_COUNT);
+    int batchSize = lane.getBatchSize(WatchtowerLimits.SHARED_READ_THREAD_COUNT);
     while (batch.size() < batchSize && lane.getQueuedCount() > 0) {
       Read<?> read = lane.removeNext();
       if (read.isExpired()) {

@@ -12,7 +12,7 @@ import io.nereid.watchtower.acceptor.ZoneChain;
 import io.nereid.watchtower.acceptor.ZoneFence;
 import io.nereid.watchtower.block.HashWindow;
 import io.nereid.watchtower.block.ZoneHead;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** History's view of one zone, as of the acceptor's last update. Owned by history's loop. */
 public final class StoredArchive implements ZoneArchive {
-  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
-
   private final StoreContext context;
   private final int zone;
   private final HashWindow recentHashes;
@@ -153,7 +151,7 @@ public final class StoredArchive implements ZoneArchive {
                     zone,
                     null,
                     ReadPriority.RESUBMISSION,
-                    LOOKUP_TIMEOUT,
+                    WatchtowerLimits.HEADER_READ_TIMEOUT,
                     blocks -> blocks.findHeader(height),
                     callback));
   }

@@ -3,7 +3,7 @@ package io.nereid.watchtower.history.repair;
 import io.nereid.runtime.EventLoop;
 import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.StoreContext;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -20,13 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArchiveScrubber {
   static final int STEP_HEIGHTS = 1_024;
-
-  private static final Duration PASS_INTERVAL = Duration.ofDays(7);
-
-  /** The pause after a step, as a multiple of its duration. */
-  private static final int PAUSE_FACTOR = 9;
-
-  private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
 
   private final EventLoop loop;
   private final HistoryStore store;
@@ -71,12 +64,17 @@ final class ArchiveScrubber {
     if (isStepComplete != null) {
       long elapsedNanos = nowNanos - stepStartNanos;
       // A block that no node can supply must not hold up the other zones.
-      if (isStepComplete.getAsBoolean() || elapsedNanos > MAX_PAUSE.toNanos()) {
+      if (isStepComplete.getAsBoolean()
+          || elapsedNanos > WatchtowerLimits.MAX_ARCHIVE_SCRUB_PAUSE.toNanos()) {
         isStepComplete = null;
-        stepStartNanos = nowNanos + Math.min(PAUSE_FACTOR * elapsedNanos, MAX_PAUSE.toNanos());
+        stepStartNanos =
+            nowNanos
+                + Math.min(
+                    WatchtowerLimits.ARCHIVE_SCRUB_PAUSE_FACTOR * elapsedNanos,
+                    WatchtowerLimits.MAX_ARCHIVE_SCRUB_PAUSE.toNanos());
       }
     } else if (unreadHeights.isEmpty() && nowNanos - nextPassNanos >= 0) {
-      nextPassNanos = nowNanos + PASS_INTERVAL.toNanos();
+      nextPassNanos = nowNanos + WatchtowerLimits.ARCHIVE_SCRUB_INTERVAL.toNanos();
       restorers.keySet().forEach(zone -> addZone(zone, store.getTrimPoint().getHeight(zone)));
       requestEvidencePass();
     } else if (nowNanos - stepStartNanos >= 0) {

@@ -13,6 +13,7 @@ import io.nereid.watchtower.acceptor.ZoneFence;
 import io.nereid.watchtower.block.BlockVerifier;
 import io.nereid.watchtower.block.DecodedBlock;
 import io.nereid.watchtower.history.read.StoreContext;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * has one fetch in flight. Owned by the event loop.
  */
 public final class BlockFetcher {
-  private static final long MIN_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(16).toNanos();
-
   private final StoreContext context;
   private final EventLoop loop;
   private final BlockVerifier verifier;
@@ -45,7 +43,7 @@ public final class BlockFetcher {
   private long nextRequestId;
 
   /** For one source. It rises when blocks arrive too late, or a slow source would never count. */
-  private long timeoutNanos = MIN_TIMEOUT_NANOS;
+  private long timeoutNanos = WatchtowerLimits.MIN_FETCH_TIMEOUT_NANOS;
 
   public BlockFetcher(StoreContext context, IntFunction<@Nullable ZoneFence> fenceOfZone) {
     this.context = context;
@@ -95,7 +93,7 @@ public final class BlockFetcher {
   }
 
   private void raiseTimeout() {
-    timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
+    timeoutNanos = Math.min(2 * timeoutNanos, WatchtowerLimits.MAX_FETCH_TIMEOUT_NANOS);
   }
 
   /** A late answer to an earlier attempt still completes it. */
@@ -182,7 +180,10 @@ public final class BlockFetcher {
       }
       if (!blocks.isEmpty()) {
         timeoutNanos =
-            Math.clamp(2 * (loop.nanoTime() - startNanos), MIN_TIMEOUT_NANOS, timeoutNanos);
+            Math.clamp(
+                2 * (loop.nanoTime() - startNanos),
+                WatchtowerLimits.MIN_FETCH_TIMEOUT_NANOS,
+                timeoutNanos);
         timer.cancel();
         fetches.remove(request.requestId());
         lastSources.put(request.zone(), source);

@@ -4,7 +4,7 @@ import io.nereid.watchtower.block.BlockBatches;
 import io.nereid.watchtower.history.read.BlockReader;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.IndexEntry;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BlockRestorer {
   private static final Logger LOG = LoggerFactory.getLogger(BlockRestorer.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
-  private static final int MAX_RANGES = 1_024;
   private static final int MAX_BATCH_BLOCKS = 256;
 
   /**
@@ -95,7 +93,8 @@ final class BlockRestorer {
   }
 
   private void addRange(Range range) {
-    if (ranges.size() < MAX_RANGES && ranges.stream().noneMatch(it -> it.contains(range))) {
+    if (ranges.size() < WatchtowerLimits.MAX_DAMAGED_RANGES
+        && ranges.stream().noneMatch(it -> it.contains(range))) {
       ranges.add(range);
       if (ranges.size() == 1) {
         inspectNext();
@@ -172,7 +171,10 @@ final class BlockRestorer {
   }
 
   private void retryLater(Range range) {
-    context.environment().loop().schedule(RETRY_DELAY, () -> continueWith(range));
+    context
+        .environment()
+        .loop()
+        .schedule(WatchtowerLimits.BLOCK_REPAIR_RETRY_DELAY, () -> continueWith(range));
   }
 
   /** Ranges take turns, so that a block which no node has does not hold up the others. */

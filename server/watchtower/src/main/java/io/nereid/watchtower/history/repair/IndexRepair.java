@@ -10,8 +10,8 @@ import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.LostBlock;
 import io.nereid.watchtower.index.RunBuilder;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,13 +24,7 @@ import org.slf4j.LoggerFactory;
 /** Rebuilds damaged and outdated index runs in the background. Owned by the event loop. */
 final class IndexRepair {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRepair.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_PROBED_HEIGHTS = 64;
-
-  /** After this many fetches of one archived block, the other zones no longer wait for it. */
-  private static final int MAX_FETCH_COUNT = 3;
-
-  private static final Duration LOST_BLOCK_PERIOD = Duration.ofSeconds(5);
 
   private final EventLoop loop;
   private final HistoryStore store;
@@ -71,7 +65,9 @@ final class IndexRepair {
           if (isAvailable) {
             startScan.run();
           } else {
-            loop.schedule(LOST_BLOCK_PERIOD, () -> waitForLostBlock(builder, probeCount + 1));
+            loop.schedule(
+                WatchtowerLimits.LOST_BLOCK_PROBE_PERIOD,
+                () -> waitForLostBlock(builder, probeCount + 1));
           }
         });
   }
@@ -91,7 +87,7 @@ final class IndexRepair {
           if (isAvailable) {
             store.getIndex().markAvailable(block);
           }
-          loop.schedule(LOST_BLOCK_PERIOD, () -> isProbing = false);
+          loop.schedule(WatchtowerLimits.LOST_BLOCK_PROBE_PERIOD, () -> isProbing = false);
         });
   }
 
@@ -147,7 +143,9 @@ final class IndexRepair {
         },
         () -> {
           if (result.hasFailed) {
-            loop.schedule(RETRY_DELAY, () -> store.getIndex().cancelRebuild(builder));
+            loop.schedule(
+                WatchtowerLimits.INDEX_REPAIR_RETRY_DELAY,
+                () -> store.getIndex().cancelRebuild(builder));
           } else if (builder.hasUnsavedProgress()) {
             // The replacements that the parts rely on are durable before they are.
             store.flushLog(
@@ -156,7 +154,9 @@ final class IndexRepair {
                   scanNext(builder, scan, List.of());
                 });
           } else if (result.isArchiveUnavailable) {
-            loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
+            loop.schedule(
+                WatchtowerLimits.INDEX_REPAIR_RETRY_DELAY,
+                () -> scanNext(builder, scan, List.of()));
           } else if (result.gap != null
               && result.gap.fromHeight() <= store.getTrimPoint().getHeight(result.gap.zone())) {
             readArchivedGap(builder, scan, result.gap);
@@ -195,7 +195,9 @@ final class IndexRepair {
                 scan,
                 new RunScan.Gap(gap.zone(), gap.fromHeight(), lastDamagedHeight.get()));
           } else {
-            loop.schedule(RETRY_DELAY, () -> readArchivedGap(builder, scan, gap));
+            loop.schedule(
+                WatchtowerLimits.INDEX_REPAIR_RETRY_DELAY,
+                () -> readArchivedGap(builder, scan, gap));
           }
         });
   }
@@ -238,14 +240,16 @@ final class IndexRepair {
         gap.toHeight(),
         blocks -> {
           if (blocks.isEmpty()
-              && scan.countFailedFetch(gap) >= MAX_FETCH_COUNT
+              && scan.countFailedFetch(gap) >= WatchtowerLimits.MAX_LOST_BLOCK_FETCHES
               && gap.fromHeight() <= store.getTrimPoint().getHeight(gap.zone())) {
             builder.omitZone(new LostBlock(gap.zone(), gap.fromHeight()));
             scan.skipZone(gap.zone());
             scanNext(builder, scan, List.of());
           } else if (blocks.isEmpty() || !store.hasCapacity()) {
             // The archive may have been repaired in the meantime.
-            loop.schedule(RETRY_DELAY, () -> scanNext(builder, scan, List.of()));
+            loop.schedule(
+                WatchtowerLimits.INDEX_REPAIR_RETRY_DELAY,
+                () -> scanNext(builder, scan, List.of()));
           } else {
             store.replaceBlocks(blocks);
             scanNext(builder, scan, blocks);

@@ -5,7 +5,7 @@ import io.nereid.peer.watchtower.QueryTopics.PutChunk;
 import io.nereid.peer.watchtower.WatchtowerClient;
 import io.nereid.watchtower.history.log.SnapshotStore;
 import io.nereid.watchtower.history.read.StoreContext;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.function.Consumer;
 
 /**
@@ -13,8 +13,6 @@ import java.util.function.Consumer;
  * a quiet zone's next upload may be years away. Owned by the event loop.
  */
 public final class SnapshotRepair {
-  private static final Duration CHECK_PERIOD = Duration.ofSeconds(5);
-
   private final StoreContext context;
   private final WatchtowerClient watchtowers;
   private final SnapshotStore snapshots;
@@ -29,7 +27,10 @@ public final class SnapshotRepair {
   }
 
   public void scheduleCheck() {
-    context.environment().loop().schedule(CHECK_PERIOD, this::copyIfMissing);
+    context
+        .environment()
+        .loop()
+        .schedule(WatchtowerLimits.SNAPSHOT_CHECK_PERIOD, this::copyIfMissing);
   }
 
   private void copyIfMissing() {

@@ -8,7 +8,7 @@ import io.nereid.watchtower.history.read.OutlineConverter;
 import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.IndexEntry;
 import io.nereid.watchtower.index.LostBlock;
-import java.time.Duration;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class StoreRepair {
-  /** A repair that takes less is not worth an alert. */
-  private static final Duration ALERT_DELAY = Duration.ofSeconds(10);
-
   private final StoreContext context;
   private final EventLoop loop;
   private final StoreScrubber scrubber;
@@ -44,7 +41,7 @@ public final class StoreRepair {
 
     this.indexRepair = new IndexRepair(context, fetcher, options.flushRecords());
     // Damage that the start finds may be old, and a restart must not look recovered despite it.
-    this.lastIntactNanos = loop.nanoTime() - ALERT_DELAY.toNanos();
+    this.lastIntactNanos = loop.nanoTime() - WatchtowerLimits.DAMAGE_ALERT_DELAY.toNanos();
     Metrics metrics = context.environment().metrics();
     for (int zone : context.topology().listAssignedZones(context.getNetwork().getLocalNode())) {
       BlockRestorer restorer = new BlockRestorer(context, fetcher, zone);
@@ -70,7 +67,10 @@ public final class StoreRepair {
         context.store().getIndex()::getRebuiltCount);
     metrics.registerHealthCheck(
         HealthCheck.DATA_DAMAGED,
-        () -> loop.nanoTime() - lastIntactNanos < ALERT_DELAY.toNanos() ? null : describeDamage(),
+        () ->
+            loop.nanoTime() - lastIntactNanos < WatchtowerLimits.DAMAGE_ALERT_DELAY.toNanos()
+                ? null
+                : describeDamage(),
         this::affectsQuorum);
   }
 

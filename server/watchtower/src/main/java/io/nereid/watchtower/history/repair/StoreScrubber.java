@@ -6,8 +6,8 @@ import io.nereid.runtime.disk.RecordLog;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.history.log.HistoryStore;
 import io.nereid.watchtower.index.HistoryIndex;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -23,12 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(StoreScrubber.class);
-  private static final Duration PASS_INTERVAL = Duration.ofHours(24);
-
-  /** One step a tick reads 20 MiB/s of the log at most, and a quarter of that of the index. */
-  private static final int STEP_BYTES = 1 << 20;
-
-  private static final int STEP_PAGES = 64;
 
   /** Learns of a range of the log, whose end is excluded, that holds no valid record. */
   interface DamageListener {
@@ -71,12 +65,12 @@ final class StoreScrubber {
       return;
     }
     if (passEndPosition == 0 && loop.nanoTime() - nextPassNanos >= 0) {
-      nextPassNanos = loop.nanoTime() + PASS_INTERVAL.toNanos();
+      nextPassNanos = loop.nanoTime() + WatchtowerLimits.LOG_SCRUB_INTERVAL.toNanos();
       passEndPosition = log.getDurablePosition();
       index.resetVerification();
     }
     isReading = true;
-    index.verifyPages(STEP_PAGES, this::readLog);
+    index.verifyPages(WatchtowerLimits.INDEX_SCRUB_STEP_PAGES, this::readLog);
   }
 
   private void readLog() {
@@ -98,7 +92,7 @@ final class StoreScrubber {
 
   /** Returns false if the segment cannot be opened now, which is no sign of damage. Blocks. */
   private boolean readStep(LogCursor current, List<DamagedRange> ranges) {
-    long stopPosition = current.getPosition() + STEP_BYTES;
+    long stopPosition = current.getPosition() + WatchtowerLimits.LOG_SCRUB_STEP_BYTES;
     try {
       for (long position;
           (position = current.getPosition()) < stopPosition && isInSegment(position); ) {

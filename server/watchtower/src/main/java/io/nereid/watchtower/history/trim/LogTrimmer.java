@@ -15,8 +15,8 @@ import io.nereid.watchtower.history.read.StoreContext;
 import io.nereid.watchtower.index.IndexArchiver;
 import io.nereid.watchtower.index.IndexKey;
 import io.nereid.watchtower.index.IndexView;
+import io.nereid.watchtower.limits.WatchtowerLimits;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,15 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogTrimmer {
   private static final Logger LOG = LoggerFactory.getLogger(LogTrimmer.class);
-  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
-
-  /** Each segment by which the archiving is behind adds a thread to the minimum. */
-  private static final int MIN_THREAD_COUNT = 2;
-
-  private static final int MAX_THREAD_COUNT = 4;
-
-  /** Notes share their syncs with new blocks, whose acknowledgements must not wait for much. */
-  private static final int MAX_BYTES_PER_SYNC = 256 << 10;
 
   private final StoreContext context;
   private final EventLoop loop;
@@ -106,7 +97,7 @@ public final class LogTrimmer {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null));
-    loop.schedule(CHECK_PERIOD, this::startTrimIfDue);
+    loop.schedule(WatchtowerLimits.TRIM_CHECK_PERIOD, this::startTrimIfDue);
     probeArchive();
   }
 
@@ -123,7 +114,7 @@ public final class LogTrimmer {
   }
 
   private void probeArchive() {
-    Runnable repeat = () -> loop.schedule(CHECK_PERIOD, this::probeArchive);
+    Runnable repeat = () -> loop.schedule(WatchtowerLimits.TRIM_CHECK_PERIOD, this::probeArchive);
     if (store.getObjects().describeReadFailure() == null) {
       repeat.run();
     } else {
@@ -144,13 +135,15 @@ public final class LogTrimmer {
       if (endPosition
           <= IndexBoundary.decode(store.getIndex().getDurableBoundary()).unindexedPosition()) {
         int threadCount =
-            Math.min(MAX_THREAD_COUNT, MIN_THREAD_COUNT + laterSegments.size() - localSegments);
+            Math.min(
+                WatchtowerLimits.MAX_TRIM_THREAD_COUNT,
+                WatchtowerLimits.MIN_TRIM_THREAD_COUNT + laterSegments.size() - localSegments);
         new Trim(endPosition, heights, threadCount).startTasks();
         return;
       }
       store.getAcceptor().moveUnreleasedBlocks(endPosition);
     }
-    loop.schedule(CHECK_PERIOD, this::startTrimIfDue);
+    loop.schedule(WatchtowerLimits.TRIM_CHECK_PERIOD, this::startTrimIfDue);
   }
 
   /** The removal of the log below {@code endPosition}. */
@@ -241,14 +234,14 @@ public final class LogTrimmer {
       if (failures.put(task, reason) == null) {
         LOG.warn("Cannot archive the log below position {} yet: {}", endPosition, reason);
       }
-      loop.schedule(CHECK_PERIOD, () -> startStep(task));
+      loop.schedule(WatchtowerLimits.TRIM_CHECK_PERIOD, () -> startStep(task));
     }
 
     private void appendNotes(TrimTask task, Iterator<LogNote> notes) {
 
       if (notes.hasNext()) {
         long byteCount = 0;
-        while (notes.hasNext() && byteCount < MAX_BYTES_PER_SYNC) {
+        while (notes.hasNext() && byteCount < WatchtowerLimits.MAX_NOTE_BYTES_PER_SYNC) {
           byteCount += store.appendNote(notes.next());
         }
         retainedBytes += byteCount;
