@@ -2,11 +2,10 @@ package io.nereid.testkit.chaos.fault;
 
 import io.nereid.cluster.LocalCluster;
 import io.nereid.runtime.net.NodeId;
-import io.nereid.testkit.chaos.ChaosRun;
 import io.nereid.testkit.chaos.Directories;
 import io.nereid.testkit.chaos.NodeProcesses;
+import io.nereid.testkit.chaos.ScenarioFailure;
 import io.nereid.testkit.chaos.Waits;
-import io.nereid.testkit.check.probe.DirectClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -155,27 +154,19 @@ public final class DiskFaults {
         node.role() == NodeId.Role.ZONE
             ? round.listReplicas()
             : round.listWatchtowers(round.zone());
-    NodeId peer = round.chooseNode(Round.excludeNodes(group, List.of(node)));
-    try (var _ = round.run().beginFault("pause-peer", peer)) {
-      round.getCluster().pause(peer);
-      round.expectPayments();
-      round.getCluster().resume(peer);
-    }
-    waitUntilReadmitted(round);
+    expectPaymentsWithout(round, round.chooseNode(Round.excludeNodes(group, List.of(node))));
   }
 
-  /** Until then, the group needs both other replicas, so a further fault would be a second one. */
-  static void waitUntilReadmitted(Round round) {
-    ChaosRun run = round.run();
-    DirectClient client = new DirectClient(run.getClients().getProbeContext());
-    for (NodeId replica : round.listReplicas()) {
-      Waits.waitUntil(
-          replica + " excludes no peer",
-          () ->
-              run.getClients()
-                  .call(_ -> client.readMetrics(replica))
-                  .lines()
-                  .anyMatch(it -> it.startsWith("nereid_raft_excludes_peer") && it.endsWith(" 0")));
+  /** A stall is a violation. Since the resume can end it, the remaining faults still run. */
+  static void expectPaymentsWithout(Round round, NodeId node) {
+    try (var _ = round.run().beginFault("pause-peer", node)) {
+      round.getCluster().pause(node);
+      try {
+        round.expectPayments();
+      } catch (ScenarioFailure e) {
+        round.run().require(false, "Progress", "while " + node + " was paused, " + e.getMessage());
+      }
+      round.getCluster().resume(node);
     }
   }
 }

@@ -174,12 +174,7 @@ public final class StaleFile implements Scenario {
         round.expectPayments();
         return;
       }
-      try (var _ = round.run().beginFault("pause", leader)) {
-        round.getCluster().pause(leader);
-        round.expectPayments();
-        round.getCluster().resume(leader);
-      }
-      DiskFaults.waitUntilReadmitted(round);
+      DiskFaults.expectPaymentsWithout(round, leader);
       round.run().waitUntilHealthy();
     }
     throw new ScenarioFailure(node + " won none of " + MAX_ELECTIONS + " elections");
