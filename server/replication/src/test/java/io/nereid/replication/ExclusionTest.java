@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts beside a lost replica. {@link ReplicaGroup} throws if a commit is replaced. */
 class ExclusionTest extends RunningGroupFixture {
@@ -80,6 +81,18 @@ class ExclusionTest extends RunningGroupFixture {
     otherFollower.losePower();
     network.heal();
     assertNoLeaderUntil(() -> replaceDisk(otherFollower));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/bug-returning-replica-waits-for-readmission.md",
+      withExceptions = AssertionError.class)
+  void aReturningReplicaFormsAQuorumAtOnce() {
+    network.isolate(follower);
+    runMillis(EXCLUSION_MILLIS);
+    network.heal();
+    leader.pause();
+    assertThat(group.tryWaitForCommands(10)).isTrue();
   }
 
   @Test

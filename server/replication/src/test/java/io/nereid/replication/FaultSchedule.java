@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  */
 final class FaultSchedule {
   private static final int STEP_COUNT = 40;
+  private static final Duration READMISSION_TIMEOUT = Duration.ofSeconds(2);
 
   private final ReplicaGroup group;
   private final SimulatedNetwork network;
@@ -49,10 +50,7 @@ final class FaultSchedule {
       host.injectDiskFault(Integer.MAX_VALUE, Host::crash); // Replaces a pending fault.
     }
     if (group.hosts.stream().allMatch(group::isCaughtUp)) {
-      group.simulation.runUntil(schedule::isEveryReplicaAdmitted, ReplicaGroup.TIMEOUT);
-      schedule.network.isolate(group.hosts.get(schedule.random.nextInt(group.hosts.size())));
-      group.waitForCommands(10);
-      schedule.heal();
+      schedule.expectCommandsWithout(group.hosts.get(schedule.random.nextInt(group.hosts.size())));
     }
     group.waitForProgress(10);
     for (Host host : group.hosts) {
@@ -61,9 +59,26 @@ final class FaultSchedule {
     return group.simulation.getTraceHash();
   }
 
-  private boolean isEveryReplicaAdmitted() {
-    return group.hosts.stream()
-        .allMatch(host -> host.getMetrics().getValue("nereid_raft_excludes_peer") == 0);
+  /**
+   * Isolates {@code host} at once. The others may stall only while one excludes a peer, which is a
+   * known issue. Every exclusion must then end within 2 s of a heal, and the isolation is repeated.
+   */
+  private void expectCommandsWithout(Host host) {
+    network.isolate(host);
+    boolean mayStall = group.listOthers(host).stream().anyMatch(FaultSchedule::isExcluding);
+    if (!group.tryWaitForCommands(10)) {
+      assertThat(mayStall).as("an exclusion explains the stall without " + host).isTrue();
+      heal();
+      group.simulation.runUntil(
+          () -> group.hosts.stream().noneMatch(FaultSchedule::isExcluding), READMISSION_TIMEOUT);
+      network.isolate(host);
+      group.waitForCommands(10);
+    }
+    heal();
+  }
+
+  private static boolean isExcluding(Host host) {
+    return host.getMetrics().getValue("nereid_raft_excludes_peer") != 0;
   }
 
   private void injectFault(Host host) {

@@ -123,6 +123,11 @@ final class ReplicaGroup {
     simulation.runUntil(() -> history.size() >= expectedCount, TIMEOUT);
   }
 
+  boolean tryWaitForCommands(int count) {
+    int expectedCount = history.size() + count;
+    return simulation.tryRunUntil(() -> history.size() >= expectedCount, TIMEOUT);
+  }
+
   /** Stops the load, and runs until every replica has applied every proposal. */
   void stopLoad() {
     loadEnabled = false;
