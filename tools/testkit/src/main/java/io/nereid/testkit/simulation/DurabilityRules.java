@@ -66,7 +66,8 @@ final class DurabilityRules {
             groups.stream()
                 .map(context.cluster()::listReplicas)
                 .mapToInt(
-                    replicas -> syncedWrites.countCopies(replicas, debit.transfer().signature()))
+                    replicas ->
+                        syncedWrites.countCopies(replicas, debit.transfer().signature().toBytes()))
                 .max()
                 .orElseThrow();
         if (copyCount < SyncedWrites.QUORUM) {
@@ -91,9 +92,9 @@ final class DurabilityRules {
     while (signed != null && releasedHashes.add(signed.header().computeHash())) {
       BlockHeader header = signed.header();
       context.coverage().increment("zone.blocks_released");
-      int copyCount = syncedWrites.countCopies(watchtowers, signed.signature());
+      int copyCount = syncedWrites.countPackedCopies(watchtowers, signed.signature());
       if (copyCount < SyncedWrites.QUORUM) {
-        copyCount += Math.min(1, syncedWrites.countCopies(ledgers, signed.signature()));
+        copyCount += Math.min(1, syncedWrites.countCopies(ledgers, signed.signature().toBytes()));
       }
       if (copyCount < SyncedWrites.QUORUM) {
         context.reportViolation(

@@ -27,12 +27,15 @@ final class LostWatchtowerMonitor {
   /** By replica process, the height at which it was first seen caught up. */
   private final Map<SimulatedMetrics, Long> caughtUpHeights = new HashMap<>();
 
+  private final int firstGroup;
+  private boolean hasMoved;
   private int stalledPeriods;
 
   LostWatchtowerMonitor(RunContext context, DiskLosses disks, int zone) {
     this.context = context;
     this.disks = disks;
     this.zone = zone;
+    this.firstGroup = getGroup();
     this.operator =
         new ZoneOperator(
             context.createClient(context.cluster().getClientHost()),
@@ -45,7 +48,12 @@ final class LostWatchtowerMonitor {
     context.schedule(PERIOD, this::sampleZone);
   }
 
+  private int getGroup() {
+    return context.cluster().getTopology().getGroup(zone).getFirst();
+  }
+
   private void sampleZone() {
+    hasMoved |= getGroup() != firstGroup;
     NodeId lost = disks.findLostWatchtower(zone).orElse(null);
     long continuousCount =
         context.cluster().listReplicas(zone).stream().filter(this::sampleContinuity).count();
@@ -84,15 +92,17 @@ final class LostWatchtowerMonitor {
     return height > caughtUpHeights.computeIfAbsent(replica.getMetrics(), _ -> height);
   }
 
-  /** A replica has no gauge of a zone until it knows that the zone moves to its group. */
+  /**
+   * A missing gauge fails the run, except that a move's target has none until it knows the move.
+   */
   private long readGauge(Host replica, String name) {
     if (!replica.isRunning()) {
       return 0;
     }
     String[] labels = context.getZoneLabels(zone);
-    return replica.getMetrics().hasSeries(name, labels)
-        ? replica.getMetrics().getValue(name, labels)
-        : 0;
+    return hasMoved && !replica.getMetrics().hasSeries(name, labels)
+        ? 0
+        : replica.getMetrics().getValue(name, labels);
   }
 
   private boolean isSealed() {

@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Everything that the servers' disks have made durable. A search for a signature in it relies on no
@@ -37,16 +40,29 @@ final class SyncedWrites {
     }
   }
 
-  /** Returns how many of {@code group}, up to a quorum, have synced {@code signature}. */
-  int countCopies(List<Host> group, Signature signature) {
-    // A watchtower's log rewrites consecutive zeros, so one write must have all the other parts.
-    List<String> parts = List.of(decodeLatin1(signature.toBytes()).split("\0{2,}", -1));
-    return countCopies(group, write -> parts.stream().allMatch(write::contains));
-  }
-
+  /** Returns how many of {@code group}, up to a quorum, have synced {@code content}. */
   int countCopies(List<Host> group, byte[] content) {
     String pattern = decodeLatin1(content);
     return countCopies(group, write -> write.contains(pattern));
+  }
+
+  /** Like {@link #countCopies(List, byte[])}, in the encoding of a watchtower's log. */
+  int countPackedCopies(List<Host> watchtowers, Signature signature) {
+    return countCopies(watchtowers, createPackedMatcher(signature.toBytes()));
+  }
+
+  /**
+   * Matches {@code content} in one piece, where a token of two bytes may replace a run of three or
+   * more zeros. Two zeros at either end can belong to a run that continues outside it.
+   */
+  static Predicate<String> createPackedMatcher(byte[] content) {
+    String text = decodeLatin1(content);
+    String[] parts = text.replaceAll("\\A\0{2,}|\0{2,}\\z", "").split("\0{3,}");
+    if (parts[0].equals(text)) {
+      return write -> write.contains(text);
+    }
+    String packed = Stream.of(parts).map(Pattern::quote).collect(Collectors.joining(".."));
+    return Pattern.compile(packed, Pattern.DOTALL).asPredicate().or(write -> write.contains(text));
   }
 
   private int countCopies(List<Host> group, Predicate<String> isCopy) {
