@@ -39,10 +39,13 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -57,6 +60,9 @@ final class Grants implements Scenario {
   private static final long AMOUNT = 10;
   private static final Limits LIMITS = new Limits(AMOUNT, 20 * AMOUNT, 1_000);
 
+  private static final int CAPPED_PAYMENTS = 4;
+  private static final Limits CAPPED_LIMITS = new Limits(AMOUNT, CAPPED_PAYMENTS * AMOUNT, 0);
+
   /** More than a round can capture, so that some of it is always held. */
   private static final long HOLD_TOTAL = DEPOSIT / 2;
 
@@ -66,6 +72,8 @@ final class Grants implements Scenario {
 
   private final ExitOptions options;
   private final SigningKey serviceKey = SigningKey.generate(new SecureRandom());
+  private final AtomicInteger deviceRefusalCount = new AtomicInteger();
+  private final AtomicInteger periodRefusalCount = new AtomicInteger();
 
   /** A device's wallet, and one that was opened from a copy of its key. */
   private record Phone(PublicKey key, Hash grantId, Wallet wallet, Wallet copy)
@@ -118,7 +126,6 @@ final class Grants implements Scenario {
             NetworkFaults::partitionNodes);
         checkRevocation(run, owner, phone, shop);
       }
-      checkPeriodLimit(run, owner, shop);
       issueServiceKeys(run);
       for (int round = 0; round < FAULTS.size() || !run.isDurationElapsed(); round++) {
         try (Phone phone = addPhone(run, owner, LIMITS)) {
@@ -134,6 +141,9 @@ final class Grants implements Scenario {
           checkRevocation(run, owner, phone, shop);
         }
       }
+      run.recordMeasurement("period_refusals", periodRefusalCount.get());
+      run.requireTiming(
+          periodRefusalCount.get() > 0, "GrantLimit", "no racing phone reached its period's limit");
       long debitTotal = checkFeed(run, service, owner.getAddress());
       exitWithDeviceEvidence(run, service, owner, payee, DEPOSIT - debitTotal);
     }
@@ -153,18 +163,38 @@ final class Grants implements Scenario {
                     .toList()));
   }
 
-  /** The period never ends, so the second payment is refused on a machine of any speed. */
-  private static void checkPeriodLimit(ChaosRun run, Wallet owner, Address shop) {
-    try (Phone phone = addPhone(run, owner, new Limits(AMOUNT, AMOUNT, 0))) {
-      Wallets.requireFinal(
-          "the payment within the limit", phone.wallet.pay(shop, AMOUNT, "within").status());
-      PaymentResult result = phone.copy.pay(shop, AMOUNT, "above");
-      run.require(
-          result.reason() == AbandonReason.GRANT_LIMIT,
-          "GrantLimit",
-          "a payment above the period's limit ended with " + result);
-      run.recordMeasurement("device_refusals", 1);
+  /**
+   * The phone and its copy pay in turn. Their period never ends, so they reach its limit on a
+   * machine of any speed.
+   */
+  private void payUntilRefused(ChaosRun run, Phone phone, Address shop) {
+    int finalCount = 0;
+    for (int index = 0; finalCount <= CAPPED_PAYMENTS; index++) {
+      Wallet wallet = index % 2 == 0 ? phone.wallet : phone.copy;
+      Payment payment = new Payment(shop, AMOUNT, phone.grantId + "/" + index, null);
+      PaymentResult result = payUntilDecided(wallet, payment);
+      if (result.reason() == AbandonReason.GRANT_LIMIT) {
+        run.recordMeasurement("device_refusals", deviceRefusalCount.incrementAndGet());
+        break;
+      }
+      finalCount += result.status() == PaymentResult.Status.FINAL ? 1 : 0;
     }
+    run.require(
+        finalCount == CAPPED_PAYMENTS,
+        "GrantLimit",
+        "a phone made " + finalCount + " payments, expected its limit of " + CAPPED_PAYMENTS);
+  }
+
+  private static PaymentResult payUntilDecided(Wallet wallet, Payment payment) {
+    AtomicReference<PaymentResult> result = new AtomicReference<>();
+    Waits.waitUntil(
+        "a verdict on " + payment.reference(),
+        () -> {
+          PaymentResult latest = wallet.payAsync(payment).join();
+          result.set(latest);
+          return latest.status() == PaymentResult.Status.FINAL || latest.reason() != null;
+        });
+    return Objects.requireNonNull(result.get());
   }
 
   private static Phone addPhone(ChaosRun run, Wallet owner, Limits limits) {
@@ -190,7 +220,7 @@ final class Grants implements Scenario {
    * Each grant has several signers of the same references, who are faster than its limit allows.
    * The phone's mandate shares its limit, and every other payment is a split.
    */
-  private static void payThroughFault(
+  private void payThroughFault(
       ChaosRun run,
       Wallet owner,
       PayeeServers payee,
@@ -208,19 +238,23 @@ final class Grants implements Scenario {
           index -> {
             String reference = phone.grantId + "/" + index;
             Payment payment = new Payment(shop, AMOUNT, reference, index % 2 == 0 ? null : fee);
-            return wallet.payAsync(payment).join().reason() == null;
+            AbandonReason reason = wallet.payAsync(payment).join().reason();
+            if (reason == AbandonReason.GRANT_LIMIT) {
+              periodRefusalCount.incrementAndGet();
+            }
+            return reason == null;
           });
     }
     payers.addAll(payee.listDrawers(mandate, AMOUNT));
     payers.addAll(payee.listDrawers(hold, AMOUNT));
     AtomicBoolean isHealed = new AtomicBoolean();
-    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<CompletableFuture<Void>> tasks =
-          payers.stream()
-              .map(
-                  it ->
-                      CompletableFuture.runAsync(() -> payUntilHealed(run, it, isHealed), threads))
-              .toList();
+    try (Phone cappedPhone = addPhone(run, owner, CAPPED_LIMITS);
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<CompletableFuture<Void>> tasks = new ArrayList<>();
+      tasks.add(CompletableFuture.runAsync(() -> payUntilRefused(run, cappedPhone, shop), threads));
+      for (IntPredicate payer : payers) {
+        tasks.add(CompletableFuture.runAsync(() -> payUntilHealed(payer, isHealed), threads));
+      }
       try {
         fault.inject(round);
         run.waitUntilHealthy();
@@ -228,15 +262,14 @@ final class Grants implements Scenario {
         isHealed.set(true);
       }
       tasks.forEach(CompletableFuture::join);
+      owner.revokeDevice(cappedPhone.key);
     }
     endPayeeGrants(run, owner, payee, mandate, hold);
   }
 
-  private static void payUntilHealed(ChaosRun run, IntPredicate payer, AtomicBoolean isHealed) {
-    int refusalCount = 0;
+  private static void payUntilHealed(IntPredicate payer, AtomicBoolean isHealed) {
     for (int index = 0; !isHealed.get(); index++) {
       if (!payer.test(index)) {
-        run.recordMeasurement("device_refusals", ++refusalCount);
         Waits.sleep(Duration.ofMillis(100));
       }
     }
