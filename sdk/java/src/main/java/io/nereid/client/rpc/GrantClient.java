@@ -25,15 +25,14 @@ public record GrantClient(NetworkClient network) {
     Deadline deadline = Deadline.after(network.getLoop(), timeout);
     return network
         .postToZone(zone, "/v1/grants", grants, GrantEvidence.class, timeout)
+        .thenApply(answer -> new GrantEvidence(grants, answer.inclusion()))
         .thenCompose(
-            answer ->
+            evidence ->
                 network
                     .getVerifier()
-                    .verify(
-                        zone,
-                        new GrantEvidence(grants, answer.inclusion()),
-                        EvidenceVerifier::verifyGrant,
-                        deadline));
+                    .verifyWhenConfirmed(
+                        zone, List.of(evidence), EvidenceVerifier::verifyGrant, deadline)
+                    .thenApply(unused -> evidence));
   }
 
   /**

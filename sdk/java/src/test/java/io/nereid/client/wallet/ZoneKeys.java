@@ -13,9 +13,17 @@ final class ZoneKeys {
 
   /** Retires generation 0 of {@code zone}, and registers generation 1 at its last stored block. */
   static void replaceKey(SimulatedCluster cluster, int zone) {
-    SigningKey nextKey = SigningKey.generate(cluster.getSimulation().getRandom());
-    cluster.installZoneKey(zone, 1, nextKey);
+    retireKey(cluster, zone);
+    registerKey(cluster, zone);
+  }
+
+  static void retireKey(SimulatedCluster cluster, int zone) {
+    cluster.installZoneKey(zone, 1, SigningKey.generate(cluster.getSimulation().getRandom()));
     submitOrder(cluster, zone, new OperatorOrder.RetireKey(0));
+  }
+
+  static void registerKey(SimulatedCluster cluster, int zone) {
+    SigningKey nextKey = cluster.getZoneKey(zone, 1);
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
     WatchtowerStatus.Zone cut =
         cluster.getTopology().getWatchtowers(zone).stream()
