@@ -422,8 +422,10 @@ public final class SimulatedCluster {
     edges.put(gateway, edge);
   }
 
-  /** Restarts every node with the topology's gossip, which a move of a zone needs. */
-  public SimulatedMoves enableMoves() {
+  /**
+   * Restarts every node with the topology's gossip and the fetch of revocations. A move needs them.
+   */
+  public SimulatedMoves enableGossip() {
     SimulatedMoves enabled = new SimulatedMoves(this);
     moves = enabled;
     topology.listPeerNames().forEach(node -> simulation.getHost(node).restart());

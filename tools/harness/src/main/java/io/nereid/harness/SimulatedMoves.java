@@ -7,6 +7,7 @@ import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.http.HttpRequest;
+import io.nereid.runtime.net.MultiplexedNetwork;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -115,17 +116,28 @@ public final class SimulatedMoves {
                     .map(it -> it.decodeJson(MoveStatus.class)));
   }
 
-  /** Starts the gossip of a process, and returns the topology that it was installed with. */
+  /**
+   * Starts the gossip of a process, and returns the topology that it was installed with. As in
+   * {@code HostedNode}, a replica or a ledger copy must fetch the revocations from two watchtowers
+   * before it joins beside one peer.
+   */
   Topology startGossip(Environment env) {
     NodeId node = env.network().getLocalNode();
     ClientConfig own = Objects.requireNonNull(installed.get(node));
     TopologyStore store = new TopologyStore(env.disk(), own);
     Host host = simulation.getHost(node.toString());
-    TopologyGossip.start(
-        env,
-        store,
-        store.readNewest(),
-        newest -> simulation.getNetwork().setTopology(host, newest.topology()));
+    TopologyGossip gossip =
+        TopologyGossip.start(
+            env,
+            store,
+            store.readNewest(),
+            newest -> simulation.getNetwork().setTopology(host, newest.topology()));
+    if (node.role() == NodeId.Role.ZONE || node.role() == NodeId.Role.LEDGER) {
+      MultiplexedNetwork endpoint = (MultiplexedNetwork) env.network();
+      endpoint.setHasCurrentRevocations(false);
+      env.loop()
+          .execute(() -> gossip.fetchRevocations(() -> endpoint.setHasCurrentRevocations(true)));
+    }
     return own.topology();
   }
 

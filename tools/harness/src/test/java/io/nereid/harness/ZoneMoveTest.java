@@ -46,7 +46,7 @@ class ZoneMoveTest {
   private final Map<String, BlockHeader> headersByPosition = new HashMap<>();
   private final List<BlockHeader> conflictingHeaders = new ArrayList<>();
   private final SimulatedCluster cluster = createCluster();
-  private final SimulatedMoves moves = cluster.enableMoves();
+  private final SimulatedMoves moves = cluster.enableGossip();
   private final List<Account> accounts =
       IntStream.range(0, 3).mapToObj(zone -> new Account(cluster, zone, 1_000_000)).toList();
   private final List<Host> source = cluster.listReplicas(0);

@@ -26,9 +26,9 @@ final class MovingZones {
   private boolean isRepublishing;
 
   /** Must precede the other parts of the run, which list the hosts. */
-  MovingZones(RunContext context) {
+  MovingZones(RunContext context, SimulatedMoves moves) {
     this.context = context;
-    moves = context.cluster().enableMoves();
+    this.moves = moves;
     if (getTopology().listGroups().size() == 1 || context.getSimulation().getSeed() % 2 != 0) {
       int zone = context.drawElement(listMovableZones());
       stagedZone = zone;

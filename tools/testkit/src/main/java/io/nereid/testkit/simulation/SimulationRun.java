@@ -1,6 +1,7 @@
 package io.nereid.testkit.simulation;
 
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.harness.SimulatedMoves;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
@@ -50,7 +51,6 @@ public final class SimulationRun {
   private static final int MAX_ROUNDS_UNTIL_FALLBACK = 24;
 
   private static final int MAX_FINAL_READS = 5;
-  private static final int SEEDS_PER_SITE_OUTAGE = 4;
 
   /** What a script acts on. */
   record Controls(
@@ -89,7 +89,9 @@ public final class SimulationRun {
     HistoryChecker checker =
         new HistoryChecker(cluster.getGenesis(), () -> simulation.getElapsedTime().toMillis());
     context = new RunContext(scenario, cluster, checker, new Coverage(), trace);
-    moves = allowsMoves && MovingZones.isPossible(scenario) ? new MovingZones(context) : null;
+    SimulatedMoves gossip = cluster.enableGossip();
+    moves =
+        allowsMoves && MovingZones.isPossible(scenario) ? new MovingZones(context, gossip) : null;
     traffic = new TrafficObserver(context);
     wallets = new Wallets(context, traffic);
     supervisor = new Supervisor(context);
@@ -204,6 +206,9 @@ public final class SimulationRun {
     clients.forEach(Cancellable::cancel);
     context.checker().recordHeal();
     context.traceEvent("all faults have ended");
+    if (context.coverage().toMap().keySet().stream().anyMatch(it -> it.startsWith("site."))) {
+      context.coverage().increment("site.runs");
+    }
     context.coverage().add("read.answers", reads.getAnswerCount());
   }
 
@@ -211,8 +216,7 @@ public final class SimulationRun {
     // Few grants are logged once the faults and the exits have begun.
     wallets.addDevices();
     simulation.runFor(Duration.ofMillis(200));
-    // Under the first rules, some wallets cannot make their first payment.
-    if (simulation.getSeed() % SEEDS_PER_SITE_OUTAGE == 0 && !context.scenario().hasUpgrade()) {
+    if (SiteOutage.isSelected(simulation.getSeed(), context.scenario())) {
       new SiteOutage(context, supervisor, partitions, disks, wallets).run();
     }
     Duration roundLength = context.scenario().getChallengeWindow().multipliedBy(2).dividedBy(5);

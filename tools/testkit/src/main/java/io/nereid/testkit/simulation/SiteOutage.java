@@ -19,6 +19,7 @@ final class SiteOutage {
   private static final Duration MAX_DOWNTIME = Duration.ofMillis(1_500);
   private static final Duration PROGRESS_BOUND = Duration.ofSeconds(15);
   private static final int MAX_POWER_LOSSES = 3;
+  private static final int SEEDS_PER_OUTAGE = 4;
 
   private final RunContext context;
   private final Supervisor supervisor;
@@ -39,6 +40,11 @@ final class SiteOutage {
     this.wallets = wallets;
   }
 
+  /** Under the first rules, some wallets cannot make their first payment. */
+  static boolean isSelected(long seed, Scenario scenario) {
+    return seed % SEEDS_PER_OUTAGE == 0 && !scenario.hasUpgrade();
+  }
+
   /** Needs a healthy network, and returns once the site is reachable again. */
   void run() {
     context.listServers().forEach(disks::takeBackup);
@@ -46,6 +52,7 @@ final class SiteOutage {
     int lostSite = context.getRandom().nextInt(Sites.COUNT);
     List<Host> lostHosts = Sites.listHosts(context, lostSite);
     context.traceEvent("the site of " + lostHosts + " is silent");
+    context.coverage().increment("site.outages");
     Cancellable silence = partitions.block(lostHosts, context.getSimulation().listHosts());
     boolean isPaying = true;
     for (int left = context.getRandom().nextInt(MAX_POWER_LOSSES); left >= 0 && isPaying; left--) {

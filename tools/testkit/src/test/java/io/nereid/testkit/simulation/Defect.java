@@ -21,6 +21,7 @@ enum Defect {
   REPLICA_ACKNOWLEDGING_BEFORE_SYNC,
   WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC,
   NO_STARTUP_GUARD,
+  REVOCATION_FETCH_NEVER_ENDS,
   LINK_ENTRY_APPLIED_TWICE,
   READ_FROM_DEPOSED_LEADER,
   APPROVAL_WITHOUT_TOTALS,
@@ -122,6 +123,13 @@ enum Defect {
                   "appendBlocks",
                   "flush",
                   Defect::runCallbackAtOnce));
+      case REVOCATION_FETCH_NEVER_ENDS ->
+          List.of(
+              new CodePatch(
+                  "io.nereid.peer.topology.RevocationFetch",
+                  "receiveAnswer",
+                  "anyMatch",
+                  (code, _) -> code.pop2().iconst_0()));
       case NO_STARTUP_GUARD ->
           List.of(
               new CodePatch(
@@ -200,7 +208,7 @@ enum Defect {
       case NO_FALLBACK ->
           List.of(
               new CodePatch(
-                  LEDGER + "ZoneState",
+                  LEDGER + "ZoneRecord",
                   "beginFallbackIfDue",
                   "beginFallback",
                   (code, _) -> code.pop2().pop()));
@@ -282,6 +290,7 @@ enum Defect {
               faults.size() <= 3
                   && faults.contains(Fault.DISK_LOSS_IN_QUORUM)
                   && !scenario.hasExits();
+          case REVOCATION_FETCH_NEVER_ENDS -> SiteOutage.isSelected(seed, scenario);
           case READ_FROM_DEPOSED_LEADER ->
               faults.size() <= 3 && faults.contains(Fault.DEPOSED_LEADER) && !scenario.hasExits();
           case APPROVAL_WITHOUT_TOTALS, NO_ACKNOWLEDGEMENT -> scenario.hasExits();

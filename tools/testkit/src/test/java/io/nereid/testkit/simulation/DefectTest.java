@@ -32,6 +32,7 @@ class DefectTest {
     "WATCHTOWER_ACKNOWLEDGING_BEFORE_SYNC, StoreThenRelease,  3",
     // A replica that meets a forked log usually throws before anyone signs twice.
     "NO_STARTUP_GUARD,                     NoEquivocation|NoException.*zone-.*(IndexOutOfBounds|replace a committed), 126830",
+    "REVOCATION_FETCH_NEVER_ENDS,          SiteProgress,      4",
     "LINK_ENTRY_APPLIED_TWICE,             Conservation,      3",
     "READ_FROM_DEPOSED_LEADER,             LinearizableReads, 152134",
     "APPROVAL_WITHOUT_TOTALS,              ExactExits,        52",

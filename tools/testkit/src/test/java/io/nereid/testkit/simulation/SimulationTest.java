@@ -15,8 +15,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SimulationTest {
   private static final int RUN_COUNT = 80;
 
-  /** Every seed that has ever failed; see journal/bugs-found-by-simulation.md. */
-  static LongStream listFailedSeeds() {
+  /**
+   * Seeds that failed on earlier code. A change to the workload or the servers changes what a seed
+   * does, so they no longer replay those failures, and only add random runs. The regression tests
+   * are the directed ones in journal/bugs-found-by-simulation.md.
+   */
+  static LongStream listAdditionalSeeds() {
     return LongStream.of(
         415, 542, 841, 1159, 1339, 1367, 1466, 5831, 7583, 22630, 22767, 30667, 30963, 31813,
         1015610, 1017640, 1018075, 1034581, 1035453, 1037428, 1037748, 1050031, 1051404, 1067203,
@@ -77,6 +81,7 @@ class SimulationTest {
             "response.gateway",
             "site.empty_disk",
             "site.old_disk",
+            "site.outages",
             "site.overlapping_failures",
             "site.power_loss",
             "gateway.pages_direct",
@@ -89,8 +94,8 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listFailedSeeds")
-  void passesASeedThatOnceFailed(long seed) {
+  @MethodSource("listAdditionalSeeds")
+  void keepsThePromisesOnAnAdditionalSeed(long seed) {
     assertThat(SimulationRun.runSeed(seed, _ -> {}).violations()).isEmpty();
   }
 
