@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a zone answers to a payee that sends what no SDK would. */
 class HostilePayeeTest extends DrawFixture {
@@ -53,9 +52,6 @@ class HostilePayeeTest extends DrawFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/bug-draws-delay-payer.md",
-      withExceptions = AssertionError.class)
   void continuousCapturesDoNotBlockThePayersOwnPayments() {
     GrantChain hold = placeHold(alice, 500, LIFETIME, "ride");
     for (int i = 0; i < 500; i++) {

@@ -307,6 +307,9 @@ final class Admission {
     if (entry instanceof Entry.Refusal) {
       refusalShares.recordRefusal(request.submission.transfer());
     }
+    if (entry != null) {
+      reservations.getPayerTurns().onDecided(request);
+    }
     outflowShares.onApplied(request, entry instanceof Entry.Debit);
     channelLimit.onApplied(request);
     proposedStates.remove(request.terms().nextStateHash());

@@ -379,6 +379,15 @@ public final class Leader {
   }
 
   private void resolveTakenSequence(Request request) {
-    reads.resolveTakenSequence(request);
+    reads.resolveTakenSequence(
+        request,
+        outcome -> {
+          if (outcome instanceof Outcome.Conflict conflict
+              && conflict.winner().transfer().hasPayeeSigner()
+              && !request.submission.transfer().hasPayeeSigner()
+              && grantGate.isLogged(request.submission.transfer())) {
+            admission.getReservations().getPayerTurns().onConflict(request.terms().sender());
+          }
+        });
   }
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a payer from starving a capture. A draw takes two requests, and so loses every race with a
  * channel that pays continuously. After a hold's conflict, the channel's other transfers wait until
- * that hold has had its turn. Owned by the event loop.
+ * that hold has had its turn. That takes precedence over {@link PayerTurns}. Owned by the event
+ * loop.
  */
 final class SequenceReservations {
   static final Duration MAX_TURN_DURATION = Duration.ofSeconds(1);
@@ -43,6 +44,7 @@ final class SequenceReservations {
   private final EventLoop loop;
   private final ZoneState state;
   private final Consumer<Request> onReady;
+  private final PayerTurns payerTurns;
 
   private final Map<Address, Turns> turnsByChannel = new HashMap<>();
 
@@ -52,6 +54,11 @@ final class SequenceReservations {
     this.loop = loop;
     this.state = state;
     this.onReady = onReady;
+    payerTurns = new PayerTurns(loop, onReady);
+  }
+
+  PayerTurns getPayerTurns() {
+    return payerTurns;
   }
 
   /** Reports that another transfer has taken the sequence of a capture under a logged hold. */
@@ -79,17 +86,22 @@ final class SequenceReservations {
   /** Returns true if {@code request} must wait and then goes to {@code onReady}, or has failed. */
   boolean tryDefer(Request request) {
     Turns turns = turnsByChannel.isEmpty() ? null : turnsByChannel.get(request.terms().sender());
-    if (turns == null
-        || turns.currentHold == null
-        || turns.currentHold.equals(request.terms().grantId())) {
+    if (turns == null || turns.currentHold == null) {
+      return payerTurns.tryDefer(request);
+    }
+    if (turns.currentHold.equals(request.terms().grantId())) {
       return false;
     }
-    if (turns.deferred.size() < MAX_DEFERRED_PER_CHANNEL) {
-      turns.deferred.add(request);
+    deferOrFail(request, turns.deferred);
+    return true;
+  }
+
+  static void deferOrFail(Request request, List<Request> deferred) {
+    if (deferred.size() < MAX_DEFERRED_PER_CHANNEL) {
+      deferred.add(request);
     } else {
       request.fail(Admission.OVERLOADED);
     }
-    return true;
   }
 
   private void startTurn(Address channel, Turns turns) {
@@ -101,6 +113,7 @@ final class SequenceReservations {
     Hash holdId = turns.waitingHolds.iterator().next();
     turns.waitingHolds.remove(holdId);
     turns.currentHold = holdId;
+    payerTurns.endTurn(channel);
     turns.timer = loop.schedule(MAX_TURN_DURATION, () -> endTurn(channel, turns));
     recentHolds.add(holdId);
     loop.schedule(MIN_HOLD_INTERVAL, () -> recentHolds.remove(holdId));

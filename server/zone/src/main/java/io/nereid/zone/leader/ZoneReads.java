@@ -250,7 +250,7 @@ public final class ZoneReads {
   }
 
   /** Answers a resubmission, or a transfer that lost its sequence to another. */
-  void resolveTakenSequence(Request request) {
+  void resolveTakenSequence(Request request, Consumer<Outcome> onResolved) {
     if (!hasLookupCapacity()) {
       request.fail(Admission.OVERLOADED);
     } else {
@@ -258,7 +258,12 @@ public final class ZoneReads {
           request.terms().sender(),
           request.terms().sequence(),
           request.submission.transfer().id(),
-          lookups.track(request));
+          lookups.track(
+              request.continueWith(
+                  outcome -> {
+                    onResolved.accept(outcome);
+                    request.succeed(outcome);
+                  })));
     }
   }
 
