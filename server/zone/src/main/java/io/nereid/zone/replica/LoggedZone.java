@@ -108,9 +108,10 @@ final class LoggedZone {
           copy.addStep(step);
         }
       }
-      case MoveStep.Adopt(Handover handover) -> {
+      case MoveStep.Adopt adoption -> {
+        Handover handover = adoption.handover();
         ZoneStateMachine copied =
-            current == null || copy == null ? null : copy.takeMachine(handover.lastBlock());
+            current == null || copy == null ? null : copy.takeMachine(adoption);
         if (current != null && copied != null) {
           copied.setLedgerInputs(handover.netDebitCap(), handover.epochHeader());
           machine = copied;

@@ -1,6 +1,5 @@
 package io.nereid.zone.replica;
 
-import io.nereid.peer.watchtower.BlockId;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Codec;
@@ -103,7 +102,7 @@ final class ZoneCopy {
     if (step instanceof MoveStep.BlockPart part) {
       blockByteCount += part.part().size();
       height = part.index() + 1 == part.count() ? part.lastHeight() : height;
-    } else {
+    } else if (step instanceof MoveStep.StateChunk) {
       chunkCount++;
     }
     steps.add(step);
@@ -112,15 +111,20 @@ final class ZoneCopy {
   }
 
   /**
-   * Waits for the replay, and gives up the machine if its chain ends in {@code lastBlock}. The
-   * result depends on the steps alone.
+   * Waits for the replay, and gives up the machine if its chain ends in the last block of {@code
+   * adoption}. A failed one becomes a step, so the result depends on the steps alone.
    */
-  synchronized @Nullable ZoneStateMachine takeMachine(BlockId lastBlock) {
+  synchronized @Nullable ZoneStateMachine takeMachine(MoveStep.Adopt adoption) {
     replaySteps();
     ZoneStateMachine result = machine;
     machine = null;
-    hasFailed |= result == null || !result.getState().getHead().hash().equals(lastBlock.hash());
-    return hasFailed ? null : result;
+    if (result != null
+        && result.getState().getHead().hash().equals(adoption.handover().lastBlock().hash())) {
+      return result;
+    }
+    addStep(adoption);
+    replaySteps();
+    return null;
   }
 
   private void startReplay() {
@@ -166,6 +170,9 @@ final class ZoneCopy {
       if (part.index() + 1 == part.count()) {
         BLOCKS.decode(blockParts.toByteArray()).forEach(Objects.requireNonNull(machine)::replay);
       }
+    } else if (step instanceof MoveStep.Adopt adoption) {
+      throw new IllegalStateException(
+          "the copy does not end in the source's last block " + adoption.handover().lastBlock());
     }
     // The first checkpoint would otherwise hash every channel on the event loop.
     while (machine != null) {

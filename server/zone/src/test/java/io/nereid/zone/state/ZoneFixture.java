@@ -23,11 +23,11 @@ import java.util.List;
 import java.util.Random;
 
 /** Drives one zone's state machine with scripted batches. */
-final class ZoneFixture {
+public final class ZoneFixture {
   static final long BOND = 5_000;
   private static final Random RANDOM = new Random(1);
   static final SigningKey ZONE_KEY = SigningKey.generate(RANDOM);
-  static final Genesis GENESIS =
+  public static final Genesis GENESIS =
       new Genesis(
           1,
           "test",
