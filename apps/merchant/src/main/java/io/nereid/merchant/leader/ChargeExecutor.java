@@ -118,7 +118,7 @@ final class ChargeExecutor {
       outcome =
           payee
               .capture(grant.chain(), charge.amount(), charge.reference(), TIMEOUT)
-              .thenApply(result -> applyResult(attempt, charge, result));
+              .thenCompose(result -> checkResult(attempt, charge, result));
     } else if (isCancelled) {
       outcome = findCharge(attempt, charge, "cancelled");
     } else if (Long.parseLong(charge.name()) < grant.computePeriod(attempt.startMillis)) {
@@ -128,7 +128,7 @@ final class ChargeExecutor {
       outcome =
           payee
               .charge(grant.chain(), charge.amount(), charge.reference(), TIMEOUT)
-              .thenApply(result -> applyResult(attempt, charge, result));
+              .thenCompose(result -> checkResult(attempt, charge, result));
     }
     return outcome.exceptionally(
         failure ->
@@ -150,6 +150,18 @@ final class ChargeExecutor {
                   ? failCharge(attempt.grant, charge, reason)
                   : deferCharge(charge, SILENCE);
             });
+  }
+
+  /** An amount above the bond would stay queued for ever, and its hold's void with it. */
+  private CompletableFuture<Charge> checkResult(
+      Attempt attempt, Charge charge, PaymentResult result) {
+    int payerZone = attempt.grant.terms().channel().zone();
+    return BondCheck.exceedsBond(connection.getNetwork(), payerZone, result)
+        .thenApply(
+            isAboveBond ->
+                isAboveBond
+                    ? failCharge(attempt.grant, charge, "net_debit_cap")
+                    : applyResult(attempt, charge, result));
   }
 
   private Charge applyResult(Attempt attempt, Charge charge, PaymentResult result) {

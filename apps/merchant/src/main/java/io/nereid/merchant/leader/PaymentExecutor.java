@@ -7,7 +7,6 @@ import io.nereid.client.rpc.Chain;
 import io.nereid.client.rpc.ChainSearch;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.Futures;
-import io.nereid.client.rpc.NetworkClient;
 import io.nereid.client.wallet.AbandonReason;
 import io.nereid.client.wallet.AsyncWallet;
 import io.nereid.client.wallet.Payment;
@@ -18,16 +17,13 @@ import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.codec.MalformedException;
-import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.DebitEvidence;
-import io.nereid.protocol.ledger.LedgerHead;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Predicate;
 
 /**
  * Makes one attempt at a queued payment. The state chain pays each recipient and reference once, so
@@ -99,7 +95,7 @@ final class PaymentExecutor {
                   })
               .thenCompose(
                   result ->
-                      exceedsCap(result)
+                      BondCheck.exceedsBond(wallet.getNetwork(), wallet.getAddress().zone(), result)
                           .thenApply(
                               isAboveCap ->
                                   isAboveCap
@@ -129,21 +125,6 @@ final class PaymentExecutor {
                     payment.id(),
                     options,
                     TIMEOUT));
-  }
-
-  /** Returns true if the zone refused an amount that no netting can make room for. */
-  private CompletableFuture<Boolean> exceedsCap(PaymentResult result) {
-    int ownZone = wallet.getAddress().zone();
-    Predicate<LedgerHead> isAboveBond =
-        head ->
-            head.hasZone(ownZone)
-                && Int128.of(result.payment().amount()).compareTo(head.getZone(ownZone).bond()) > 0;
-    NetworkClient network = wallet.getNetwork();
-    // A bond only rises, so an old head can show that the amount fits.
-    return result.reason() == AbandonReason.NET_DEBIT_CAP
-            && network.getVerifier().findHead().map(isAboveBond::test).orElse(true)
-        ? network.fetchHeadFromZone(ownZone, TIMEOUT).thenApply(isAboveBond::test)
-        : CompletableFuture.completedFuture(false);
   }
 
   private static OutgoingPayment applyResult(
