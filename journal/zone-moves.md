@@ -68,4 +68,3 @@ and moved the zone back at once. The others stopped the ledger or replaced a key
 - A watchtower that restarts between the two groups' blocks, while another is down, stalls the zone until that one returns. The target cannot be called continuous before its first batch: three restored disks would adopt the zone again.
 - The target's journals take up to 1 GiB of backfill in all. Beyond that, the blocks before a move are only on the watchtowers, so all three must not return from backups that precede it.
 - The key reaches the target's hosts as a copied file.
-- Nothing excludes a move from a running key change. If it is announced while a command starts a new log for its target, the zone stops until its own key is replaced. This was found by reading.

@@ -2,13 +2,18 @@ package io.nereid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nereid.client.Connection;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.cluster.StatusClient;
 import io.nereid.cluster.deploy.Deployment;
+import io.nereid.cluster.operator.KeyReplacement;
 import io.nereid.cluster.operator.MovePlan;
 import io.nereid.cluster.operator.ZoneMover;
+import io.nereid.cluster.operator.ZoneOperator.KeyChange;
+import io.nereid.runtime.config.ClientConfig;
 import io.nereid.runtime.config.SecretFiles;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.health.NetworkHealth;
@@ -111,9 +116,44 @@ class MoveZoneIT {
   @Test
   void movesIntoTheNewLogOfATargetThatIsRebuiltMeanwhile() throws IOException {
     startCluster();
+    moveZoneToGroup(() -> runOperator(0, "rebuild", "--zone=2", "--no-wait"));
+    copyDirectories();
+
+    assertThat(deployment.readNetwork().topology().getGroup(2)).containsExactly(2, 3);
+    assertNetworkPays();
+  }
+
+  @Test
+  void moveAndNewLogOfItsTargetExcludeEachOther() throws IOException {
+    startCluster();
+    runOperator(1, "move-zone", "3", "--to-group=2", "--timeout=1s");
+    copyDirectories();
+    runOperator(0, "rebuild", "--zone=2", "--no-wait", "--prepare");
+    assertThat(runOperator(1, "move-zone", "3").toString()).contains("starts a new log");
+    assertThat(deployment.readNetwork().topology().move()).isNull();
+    copyDirectories();
+    runOperator(0, "rebuild", "--zone=2", "--no-wait");
+
+    ClientConfig network = deployment.readNetwork();
+    try (Connection connection = Connection.open(network)) {
+      var request =
+          new KeyReplacement.Request(KeyChange.REVOCATION, List.of(2), null, Duration.ofMinutes(1));
+      KeyReplacement planned = new KeyReplacement(deployment, connection, request, _ -> {});
+      moveZoneToGroup(() -> {});
+
+      assertThatThrownBy(() -> planned.registerKeys(false))
+          .hasMessageContaining("a move has changed the group of zone 2 to the zones [2, 3]");
+    }
+    assertNetworkPays();
+  }
+
+  /**
+   * Moves zone 3 to the group of zone 2. {@code onStaged} runs once the hosts first have the key.
+   */
+  private void moveZoneToGroup(Runnable onStaged) {
     ZoneMover.Listener listener =
         new ZoneMover.Listener() {
-          private boolean isRebuilt;
+          private boolean isStaged;
 
           @Override
           public void onProgress(String text) {}
@@ -122,9 +162,9 @@ class MoveZoneIT {
           public void onStep(ZoneMover.Step step) {
             if (step == ZoneMover.Step.STAGED) {
               assertThatNoException().isThrownBy(MoveZoneIT.this::copyDirectories);
-              if (!isRebuilt) {
-                isRebuilt = true;
-                runOperator(0, "rebuild", "--zone=2", "--no-wait");
+              if (!isStaged) {
+                isStaged = true;
+                onStaged.run();
               }
             }
           }
@@ -132,10 +172,6 @@ class MoveZoneIT {
     try (ZoneMover mover = new ZoneMover(deployment, Duration.ofMinutes(2), listener)) {
       mover.moveZone(MovePlan.toGroup(deployment.readNetwork().topology(), 3, 2));
     }
-    copyDirectories();
-
-    assertThat(deployment.readNetwork().topology().getGroup(2)).containsExactly(2, 3);
-    assertNetworkPays();
   }
 
   private void startCluster() throws IOException {

@@ -29,6 +29,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -178,10 +179,47 @@ public final class KeyReplacement {
             .formatted(zone));
   }
 
+  /**
+   * Fails while a change may start a new log for {@code group}, which would drop a zone that moves
+   * in. The caller holds the deployment's lock. {@code fetchHead} runs after the records are read.
+   */
+  static void requireNoLogChange(
+      Deployment deployment, List<Integer> group, Supplier<LedgerHead> fetchHead) {
+    int window = deployment.readNetwork().genesis().challengeWindow();
+    for (int zone : group) {
+      Optional<Intent> intent = getRecord(deployment, zone).findUnfinished();
+      if (intent.isPresent() && intent.get().startsLog) {
+        LedgerHead current = fetchHead.get();
+        if (intent.get().generation > current.getZone(zone).getGeneration()
+            && current.getHeight() - intent.get().ledgerHeight <= window) {
+          throw new ClusterException(
+              "the change of zone %d to the key of generation %d starts a new log for its group; finish that command, and repeat this one"
+                  .formatted(zone, intent.get().generation));
+        }
+      }
+    }
+  }
+
+  /** Under the lock, a move is either announced before this or sees the records. */
   private void recordIntents() {
-    steps.stream()
-        .filter(step -> !step.isRegistered)
-        .forEach(step -> getRecord(step.keys.zone()).recordStart(step.intent));
+    List<Step> unregistered = steps.stream().filter(step -> !step.isRegistered).toList();
+    deployment.runExclusively(
+        () -> {
+          Topology newest = deployment.readNetwork().topology();
+          unregistered.forEach(step -> requireNoArrival(step, newest));
+          unregistered.forEach(step -> getRecord(step.keys.zone()).recordStart(step.intent));
+          return true;
+        });
+  }
+
+  private void requireNoArrival(Step step, Topology newest) {
+    int firstZone = topology.getGroup(step.keys.zone()).getFirst();
+    List<Integer> served = newest.listServedZones(firstZone);
+    if (step.intent.startsLog && !topology.listServedZones(firstZone).containsAll(served)) {
+      throw new ClusterException(
+          "a move has changed the group of zone %d to the zones %s. No key was retired. Repeat the command."
+              .formatted(step.keys.zone(), served));
+    }
   }
 
   private Step planStep(int zone, ZoneOperator operator) {
@@ -391,6 +429,10 @@ public final class KeyReplacement {
   }
 
   private ProcedureRecord<Intent> getRecord(int zone) {
+    return getRecord(deployment, zone);
+  }
+
+  private static ProcedureRecord<Intent> getRecord(Deployment deployment, int zone) {
     return ProcedureRecord.of(deployment, "key-of-zone-" + zone, Intent.class);
   }
 }

@@ -251,6 +251,10 @@ public final class ZoneMover implements AutoCloseable {
           if (record.findUnfinished().isEmpty()) {
             throw new ClusterException("the move of " + plan.describe() + " was cancelled");
           }
+          if (plan.addedReplicas().isEmpty()) {
+            KeyReplacement.requireNoLogChange(
+                deployment, getTopology().getGroup(plan.targetGroup()), this::requireHead);
+          }
           LedgerHead current = requireHead();
           if (current.getZone(plan.zone()).getGeneration() == generation
               && readLogGeneration(plan, current) == logGeneration) {
