@@ -45,7 +45,7 @@ final class QueryDispatcher {
   /** Each attempt of a download may last this long while its answer is arriving. */
   private static final Duration MAX_TRANSFER_TIME = Duration.ofSeconds(30);
 
-  /** A client's read goes to a second watchtower if the first has not answered by then. */
+  /** A hedged read goes to a second watchtower if the first has not answered by then. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(60);
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(25);
@@ -258,7 +258,7 @@ final class QueryDispatcher {
 
     private void sendAttempt(NodeId watchtower) {
       long timeoutNanos = Duration.ofMillis(2L * request.timeoutMillis()).toNanos();
-      boolean isHedged = isFirstAttempt && request.priority().isClientDriven();
+      boolean isHedged = isFirstAttempt && request.priority().isHedged();
       isFirstAttempt = false;
       attemptEndNanos = loop.nanoTime() + timeoutNanos;
       awaited.remove(watchtower);

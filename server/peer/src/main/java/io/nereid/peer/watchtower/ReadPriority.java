@@ -19,6 +19,13 @@ public enum ReadPriority {
     return query.isLookup() ? RESUBMISSION : HISTORY;
   }
 
+  /**
+   * Returns whether a client or a payment awaits such reads, which a silent node must not delay.
+   */
+  boolean isHedged() {
+    return isClientDriven() || this == LINK_RECOVERY;
+  }
+
   /** Returns whether clients cause such reads, so that nothing but their requests bounds them. */
   boolean isClientDriven() {
     return this == RESUBMISSION || this == HISTORY;
