@@ -67,3 +67,19 @@ beside the reconnecting streams and repeated connections. No machine was sampled
 **At the peak**, with c67d5d4a, the site of the ledger's leader was cut off for 30 s. The ledger had a new leader after 3.2 s. The longest stall of a zone was 3.2 s too, which misses the bound, and 29,573 of 3.0 million payments expired. Every balance was right.
 The others completed 20,000 to 30,000 a second. This time the machines were sampled: the remaining gateways had 0.6 idle cores, and up to 4.7 threads waited for a core on a zone server. After the return, the median stayed at 0.6 to 1.6 s for 25 s, which is worse than during the loss.
 So these 34 machines are too few for the peak on two sites, and a returning site's catch-up has no budget that protects the payments.
+
+## The replicas' part
+
+The guesses were that a new leader waits for the ledger, that a replica's catch-up starves the payments, and that leadership returns too early. The logs of a full-size run of d1e386f0, with a site cut off for 35 s, support none of them.
+
+| Guess | Measured | Change |
+| --- | --- | --- |
+| A new leader waits for the ledger | The four groups that lost their leader had logged their last zone's start within 0.4 s of the first election. On virtual time, with the ledger's leader in the lost site, payments resumed 0.4 s after the cut in eight seeds | None |
+| The stall is an election | The longest, 2.4 s, is measured at the wallets, and includes their connections. The zones' own slowest payments came 2 to 6 s after the elections: up to 1.9 s for the recipient's zone, and 2.6 s in the queue of a leader that had not changed | See below |
+| The catch-up needs a budget | Among the payments over 250 ms, the median commit took 38 and 51 ms in the second and third second after the return, against about 30 without the site, and then 8 to 15. One replica of nine installed a snapshot | Not built. A budget would delay the next row's handover |
+| Leadership returns too early | It returned 56 to 83 s after the site. Until then a server that had lost 1.8 cores to other tenants led two groups beside an idle one, and their queues reached 2 s. Any slow report, as during a catch-up, had restarted the wait of 30 s | A server that leads two groups more than the preferred replica's hands back after 10 s, unless that process has restarted, is in its backoff, or is much slower now. It does so once in 5 minutes. Tested on virtual time only |
+
+Two further faults showed:
+
+- **A link pulled its lost segments from the silent watchtower**, and waited 300 ms each time. A pull is now hedged after 60 ms, like a client's read. In eight seeds of `LostSiteTest`'s load, the slowest payment took 460 to 1,141 ms before, and 460 to 589 after.
+- **A follower counted as ready once it had synced the log**, with up to 10 s of it still to apply, so a handover could stall the group for that long. It must now have applied what was committed 0.5 to 1 s ago. This was found by reading.

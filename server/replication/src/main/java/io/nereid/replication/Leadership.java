@@ -25,6 +25,12 @@ final class Leadership {
   /** 2 s, in which a leader notices the end of an outage that it shared with its followers. */
   private static final int MIN_READY_TICKS = 40;
 
+  /** 10 s, which suffice for a process that has not restarted to take load off this server. */
+  private static final int MIN_RELIEF_TICKS = 200;
+
+  /** A follower must have applied what was committed this many ticks ago, or twice as many. */
+  private static final int APPLY_CHECK_TICKS = 10;
+
   private final int term;
   private final long firstIndex;
   private final LogStore store;
@@ -37,6 +43,8 @@ final class Leadership {
   private final Deque<byte[]> unappliedProposals = new ArrayDeque<>();
   private final Map<NodeId, Long> lastSlowTicks = new LinkedHashMap<>();
   private long tickCount;
+  private long commitIndexAtLastCheck;
+  private long minAppliedIndex;
   private List<NodeId> successors = List.of();
   private boolean timeoutNowSent;
 
@@ -133,6 +141,16 @@ final class Leadership {
         && tickCount - lastSlowTicks.getOrDefault(follower, 0L) >= MIN_STABLE_TICKS;
   }
 
+  /** Like {@link #isStable}, for a shorter time, and whatever its earlier service times were. */
+  boolean isBrieflyStable(NodeId follower, int minReadiness) {
+    Replicator replicator = getReplicator(follower);
+    return replicator.isReady(minReadiness) && replicator.getStableTickCount() >= MIN_RELIEF_TICKS;
+  }
+
+  void recordAppliedIndex(NodeId follower, long index) {
+    getReplicator(follower).setApplyLagging(index < minAppliedIndex);
+  }
+
   void markSlow(NodeId follower) {
     lastSlowTicks.put(follower, tickCount);
   }
@@ -151,7 +169,10 @@ final class Leadership {
   }
 
   void tick() {
-    tickCount++;
+    if (++tickCount % APPLY_CHECK_TICKS == 0) {
+      minAppliedIndex = commitIndexAtLastCheck;
+      commitIndexAtLastCheck = store.getCommitIndex();
+    }
     timeoutNowSent = false;
     replicators.values().forEach(Replicator::tick);
     if (replicators.values().stream()

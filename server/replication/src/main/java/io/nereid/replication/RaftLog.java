@@ -401,12 +401,17 @@ public final class RaftLog implements ReplicatedLog {
           fasterFollowers);
 
       transferLeadership(fasterFollowers, () -> {});
-    } else if (preferredLeader != null
-        && (current.isStable(preferredLeader, readiness)
-            || (serviceTimes.hasSurplusAtStart()
-                && current.listReadyFollowers(readiness).contains(preferredLeader)))) {
+    } else if (preferredLeader != null && isHandbackDue(current, preferredLeader)) {
       transferLeadership(List.of(preferredLeader), () -> {});
     }
+  }
+
+  private boolean isHandbackDue(Leadership current, NodeId preferred) {
+    return current.isStable(preferred, readiness)
+        || (serviceTimes.hasSurplusAtStart()
+            && current.listReadyFollowers(readiness).contains(preferred))
+        || (current.isBrieflyStable(preferred, readiness)
+            && serviceTimes.tryStartRelief(preferred));
   }
 
   private void checkState() {
@@ -438,8 +443,11 @@ public final class RaftLog implements ReplicatedLog {
     clock.recordReport(peer, status.timeMillis());
     comparison.recordReport(peer, status);
     serviceTimes.recordReport(peer, status);
-    if (leadership != null && serviceTimes.isPeerSlow(peer)) {
-      leadership.markSlow(peer);
+    if (leadership != null) {
+      leadership.recordAppliedIndex(peer, status.appliedIndex());
+      if (serviceTimes.isPeerSlow(peer)) {
+        leadership.markSlow(peer);
+      }
     }
     if (comparison.isOutvoted()) {
       discard(comparison.describeDivergence());
@@ -587,6 +595,7 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public void onPeerRestarted(NodeId peer) {
       comparison.forgetPeer(peer);
+      serviceTimes.recordRestart(peer);
       if (leadership != null) {
         leadership.discardAcknowledgements(peer);
       }

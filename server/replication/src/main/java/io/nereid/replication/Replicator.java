@@ -39,6 +39,7 @@ final class Replicator {
   private boolean reading;
   private boolean sentSinceTick;
   private boolean stopped;
+  private boolean isApplyLagging;
   private int silentTickCount;
   private int stableTickCount;
   private int readiness;
@@ -94,7 +95,14 @@ final class Replicator {
   }
 
   boolean isReady(int minReadiness) {
-    return readiness >= minReadiness && remainingReadyTicks > READY_TIMEOUT_TICKS / 2;
+    return readiness >= minReadiness
+        && remainingReadyTicks > READY_TIMEOUT_TICKS / 2
+        && !isApplyLagging;
+  }
+
+  /** A follower acknowledges what it has synced, but can lead only once it has applied that. */
+  void setApplyLagging(boolean isLagging) {
+    isApplyLagging = isLagging;
   }
 
   void resetStableTicks() {
@@ -131,6 +139,7 @@ final class Replicator {
     remainingReadyTicks = Math.max(0, remainingReadyTicks - 1);
     if (remainingReadyTicks == 0
         || !streaming
+        || isApplyLagging
         || !isResponsive()
         || (isCheckDue && matchIndex < indexAtLastCheck)) {
       resetStableTicks();

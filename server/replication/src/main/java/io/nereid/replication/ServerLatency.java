@@ -68,7 +68,7 @@ public final class ServerLatency {
     return leaders.size();
   }
 
-  /** Returns false if a leader of this server has just left it for being slow. */
+  /** Returns false if a leader of this server has just left it for its slowness or its load. */
   synchronized boolean tryStartHandover(long nowNanos) {
     if (lastHandoverNanos != null && nowNanos - lastHandoverNanos < HANDOVER_INTERVAL_NANOS) {
       return false;

@@ -28,6 +28,9 @@ final class ServiceTimes {
   /** A preferred leader stays this much longer than one that belongs to another server. */
   private static final int GUEST_LEAD_WINDOWS = 2;
 
+  /** Bounds the elections that a replica with a flapping route causes by taking over early. */
+  private static final long MIN_RELIEF_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
+
   private static final int SLOW_FACTOR = 3;
   private static final long SLOW_MARGIN_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -41,6 +44,7 @@ final class ServiceTimes {
   private final long startNanos;
   private final ServerLatency server;
   private final Map<NodeId, Message.Status> reports = new HashMap<>();
+  private final Map<NodeId, Long> peerStartNanos = new HashMap<>();
 
   private LongSummaryStatistics syncNanos = new LongSummaryStatistics();
   private LongSummaryStatistics latenessNanos = new LongSummaryStatistics();
@@ -48,6 +52,7 @@ final class ServiceTimes {
   private long windowStartCpuNanos;
   private long windowStartProcessNanos;
   private long serviceNanos;
+  private long nextReliefNanos;
 
   /**
    * How late an idle thread is woken here. Unlike the service time, it omits this loop's own queue.
@@ -74,6 +79,7 @@ final class ServiceTimes {
     windowStartCpuNanos = loop.getCpuNanos();
     windowStartProcessNanos = server.getProbe().getCpuNanosPerCore();
     backoffEndNanos = windowStartNanos;
+    nextReliefNanos = startNanos;
   }
 
   void recordSync(long nanos) {
@@ -89,6 +95,10 @@ final class ServiceTimes {
 
   void recordReport(NodeId peer, Message.Status status) {
     reports.put(peer, status);
+  }
+
+  void recordRestart(NodeId peer) {
+    peerStartNanos.put(peer, loop.nanoTime());
   }
 
   long getServerNanos() {
@@ -137,6 +147,27 @@ final class ServiceTimes {
   /** Returns whether this server, which has just started, won the elections of several groups. */
   boolean hasSurplusAtStart() {
     return server.countLeaders() > 1 && !isWarm();
+  }
+
+  /**
+   * Returns whether {@code peer} should take over now, to relieve this server. That requires a warm
+   * process that leads at least two groups fewer, and is not much slower than this one.
+   */
+  boolean tryStartRelief(NodeId peer) {
+    Message.Status report = reports.get(peer);
+    long now = loop.nanoTime();
+    boolean isDue =
+        report != null
+            && server.countLeaders() - report.leaderCount() >= 2
+            && report.slowNanos() == 0
+            && !isMuchSlower(report.serviceNanos(), getServerNanos())
+            && now - peerStartNanos.getOrDefault(peer, startNanos) >= WARM_UP.toNanos()
+            && now - nextReliefNanos >= 0
+            && server.tryStartHandover(now);
+    if (isDue) {
+      nextReliefNanos = now + MIN_RELIEF_INTERVAL_NANOS;
+    }
+    return isDue;
   }
 
   private boolean isWarm() {

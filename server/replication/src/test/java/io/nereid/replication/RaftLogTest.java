@@ -475,6 +475,69 @@ class RaftLogTest extends RunningGroupFixture {
     assertThat(group.waitForLeader()).isNotSameAs(leader);
   }
 
+  @Test
+  void handsOverOnlyToAReplicaThatHasAppliedItsLog() {
+    group.readyToLead = true;
+    group.getReplica(leader).log.setPreferredLeader(follower.getNodeId());
+    network.dropMessages(
+        sent ->
+            ReplicaGroup.decode(sent) instanceof Message.Status status
+                && sent.source().equals(follower.getNodeId())
+                && status.appliedIndex() > 1);
+    var lagging = new Message.Status(0, 1, List.of(), false, 0, 0, 0, 0);
+    for (int second = 0; second < 40; second++) {
+      sendAs(follower, leader, lagging);
+      runMillis(1_000);
+    }
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    network.heal();
+    runMillis(32_000);
+    assertThat(group.waitForLeader()).isSameAs(follower);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, true", "true, true, false", "false, false, false"})
+  void aWarmReplicaRelievesAServerWithTwoLeadersAfterTenSeconds(
+      boolean hasOtherLeader, boolean isRestarted, boolean isExpected) {
+    network.isolate(follower);
+    waitForWarmUp();
+    group.readyToLead = true;
+    group.getReplica(leader).log.setPreferredLeader(follower.getNodeId());
+    setOtherLeader(leader, hasOtherLeader);
+    network.heal();
+    if (isRestarted) {
+      follower.restart();
+    }
+    runMillis(9_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+
+    runMillis(4_000);
+    assertThat(group.waitForLeader()).isSameAs(isExpected ? follower : leader);
+  }
+
+  @Test
+  void aReplicaThatIsCutOffAgainRelievesNoServerASecondTime() {
+    waitForWarmUp();
+    group.readyToLead = true;
+    group.getReplica(leader).log.setPreferredLeader(follower.getNodeId());
+    setOtherLeader(leader, true);
+    runMillis(13_000);
+    assertThat(group.waitForLeader()).isSameAs(follower);
+
+    network.isolate(follower);
+    runMillis(2_000);
+    if (group.waitForLeader() != leader) {
+      otherFollower
+          .getLoop()
+          .execute(() -> group.getReplica(otherFollower).log.transferLeadership(() -> {}));
+    }
+    runMillis(1_000);
+    network.heal();
+    runMillis(25_000);
+    assertThat(group.waitForLeader()).isSameAs(leader);
+  }
+
   private void setOtherLeader(Host host, boolean isLeading) {
     group.servers.get(host.getNodeId().index()).setLeading(NodeId.ofReplica(1, 0), isLeading);
   }
