@@ -39,6 +39,12 @@ Only the first load gained. The host withheld about 330 core-seconds in the firs
 Overloaded, one zone completed 63,000 a second when offered 65,000, and 56,000 on a busier host when offered 100,000, where 41% of the payments expired in the generator's queue.
 Four zones offered 100,000 a second had not drained their cold start's backlog after 25 s. These are single runs.
 
+## The heap's target
+
+Two seconds of allocation let the replicas of `chaos overload` reach 1,158 MiB in its warm-up, against a limit of 1,024. The collector's work grows with the square of the rate, since both the frequency of its young collections
+and the payments that survive each follow the rate. So the target is now the rate's square over 512 MiB/s. By calculation, a zone's own process stays at its 448 MiB up to 480 MiB/s, and the target is 1.1 GiB instead of 1.5 at 750 MiB/s.
+It is no hard bound: a faster machine's warm-up can still exceed the scenario's limit.
+
 ## What did not help
 
 | Option | Result |
