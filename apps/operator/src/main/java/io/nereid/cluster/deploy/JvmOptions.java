@@ -20,6 +20,9 @@ public final class JvmOptions {
   /** Holds a zone at its default limits on channels and grants. */
   private static final int MAX_MIB_PER_ZONE = 2_624;
 
+  /** ZGC warns above this at the kernel's default {@code vm.max_map_count} of 65,530. */
+  private static final int MAX_UNWARNED_MIB = 36_400;
+
   private static final List<String> COMMON_OPTIONS =
       List.of(
           "--add-modules=jdk.incubator.vector",
@@ -122,14 +125,20 @@ public final class JvmOptions {
   }
 
   private static List<String> listPauselessHeapOptions(int softMaxMib, int maxMib) {
-    return List.of(
-        "-XX:-UseG1GC",
-        "-XX:+UseZGC",
-        "-Xms256m",
-        "-XX:SoftMaxHeapSize=" + softMaxMib + "m",
-        "-Xmx" + maxMib + "m",
-        // Most kernels give ZGC's heap no huge pages, and it would warn at each start.
-        "-Xlog:pagesize=off",
-        "-Xlog:pagesize=off:stderr");
+    List<String> options =
+        List.of(
+            "-XX:-UseG1GC",
+            "-XX:+UseZGC",
+            "-Xms256m",
+            "-XX:SoftMaxHeapSize=" + softMaxMib + "m",
+            "-Xmx" + maxMib + "m",
+            // Most kernels give ZGC's heap no huge pages, and it would warn at each start.
+            "-Xlog:pagesize=off",
+            "-Xlog:pagesize=off:stderr");
+    // ZGC's check of vm.max_map_count assumes three mappings of the heap, and it has one. The node
+    // makes that check itself.
+    return maxMib <= MAX_UNWARNED_MIB
+        ? options
+        : Stream.concat(options.stream(), Stream.of("-Xlog:gc=error")).toList();
   }
 }
