@@ -44,10 +44,6 @@ final class BlockStore {
   private record SizedBlock(LedgerBlock block, int byteCount) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(BlockStore.class);
-  private static final int CACHED_BLOCKS = 32;
-  private static final int MAX_CONCURRENT_READS = 32;
-  private static final int MAX_READ_BLOCKS = 256;
-  private static final int MAX_READ_BYTES = 1 << 20;
   private static final int INDEX_INTERVAL_BYTES = 512 << 10;
   private static final Codec<StoredBlock> BLOCK_CODEC = Codec.of(StoredBlock.class).withVersion(1);
 
@@ -133,7 +129,7 @@ final class BlockStore {
     LedgerHeader header = stored.block.head().signedHeader().header();
     addLocation(new Location(header.height(), log.append(record), header.priorHash()));
     cache.put(header.height(), new SizedBlock(stored.block, record.length));
-    if (cache.size() > CACHED_BLOCKS) {
+    if (cache.size() > LedgerLimits.CACHED_BLOCKS) {
       cache.pollFirstEntry();
     }
   }
@@ -155,7 +151,7 @@ final class BlockStore {
       callback.accept(blocks);
       return true;
     }
-    if (readCount >= MAX_CONCURRENT_READS) {
+    if (readCount >= LedgerLimits.MAX_OPEN_BLOCK_READS) {
       return false;
     }
     readCount++;
@@ -235,7 +231,8 @@ final class BlockStore {
   private static void collectBlocks(
       int count, Supplier<SizedBlock> source, List<LedgerBlock> blocks) {
     int byteCount = 0;
-    while (blocks.size() < Math.min(count, MAX_READ_BLOCKS) && byteCount < MAX_READ_BYTES) {
+    while (blocks.size() < Math.min(count, LedgerLimits.MAX_READ_BLOCKS)
+        && byteCount < LedgerLimits.MAX_READ_BLOCK_BYTES) {
       SizedBlock next = source.get();
       blocks.add(next.block);
       byteCount += next.byteCount;

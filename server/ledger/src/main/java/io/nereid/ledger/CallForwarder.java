@@ -11,7 +11,6 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,16 +20,6 @@ import java.util.function.Consumer;
  * runs. Earlier wallets know no other than {@code ledger}. Owned by the event loop.
  */
 final class CallForwarder {
-  /** A leader answers after one commit. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
-  private static final int MAX_OPEN_CALLS = 8_192;
-
-  /** The log's heartbeats wait behind these messages. */
-  private static final int MAX_QUEUED_BYTES = 2 << 20;
-
-  private static final int MAX_RESULT_BYTES = Network.MAX_MESSAGE_BYTES - 1_024;
-
   private record OpenCall(Reply<Bytes> reply, Cancellable timeout) {}
 
   private final EventLoop loop;
@@ -54,13 +43,15 @@ final class CallForwarder {
     NodeId leader = copy.findLeaderNode();
     if (leader == null || leader.equals(network.getLocalNode())) {
       reply.fail(LedgerApi.NO_LEADER);
-    } else if (openCalls.size() >= MAX_OPEN_CALLS || isCongested(leader)) {
+    } else if (openCalls.size() >= LedgerLimits.MAX_FORWARDED_CALLS || isCongested(leader)) {
       reply.fail(LedgerApi.OVERLOADED);
     } else {
       // Random, so that an answer to an earlier process matches nothing.
       long id = loop.getRandom().nextLong(Long.MAX_VALUE);
       Cancellable timeout =
-          loop.schedule(TIMEOUT, () -> finishCall(id, it -> it.fail(LedgerApi.NO_LEADER)));
+          loop.schedule(
+              LedgerLimits.FORWARD_TIMEOUT,
+              () -> finishCall(id, it -> it.fail(LedgerApi.NO_LEADER)));
       openCalls.put(id, new OpenCall(reply, timeout));
       Bytes encoded = new Bytes(operation.argumentCodec().encode(arguments));
       network.send(leader, CopyTopics.FORWARDING, new CopyTopics.Call(id, operation.id(), encoded));
@@ -94,7 +85,7 @@ final class CallForwarder {
   }
 
   private boolean isCongested(NodeId peer) {
-    return network.getQueuedBytes(peer) >= MAX_QUEUED_BYTES;
+    return network.getQueuedBytes(peer) >= LedgerLimits.MAX_FORWARDED_BYTES;
   }
 
   /** The follower takes the first answer, and ignores any other. */
@@ -109,7 +100,7 @@ final class CallForwarder {
 
     @Override
     public void succeed(Bytes value) {
-      if (value.size() > MAX_RESULT_BYTES
+      if (value.size() > LedgerLimits.MAX_FORWARDED_RESULT_BYTES
           || (value.size() > Responses.MAX_SMALL_BODY_BYTES && isCongested(follower))) {
         fail(Responses.TOO_MUCH_OUTPUT);
       } else {

@@ -5,7 +5,6 @@ import io.nereid.runtime.Environment;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * that has more, and otherwise asks them in turn. Owned by the event loop.
  */
 final class CatchUp {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-
   /** The peers whose records were all fetched since the start, and what each then was. */
   interface Goal extends Predicate<Map<NodeId, CopyTopics.Membership>> {}
 
@@ -84,7 +81,7 @@ final class CatchUp {
     private void scheduleRetry(NodeId askedPeer) {
       retryTimer =
           loop.schedule(
-              RETRY_DELAY,
+              LedgerLimits.CATCH_UP_RETRY_DELAY,
               () -> {
                 if (network.isReceivingFrom(askedPeer)) {
                   scheduleRetry(askedPeer);

@@ -144,7 +144,7 @@ final class Chain {
   ClaimQueue createQueue() {
     discardUncommitted();
     isContractAhead = contract.isEffective(rules);
-    return new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, rules.fallbackWindow());
+    return new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, rules.fallbackWindow());
   }
 
   ExpiringOrders createExpiringOrders() {

@@ -32,12 +32,6 @@ import java.util.stream.Stream;
  * event loop.
  */
 final class ClaimIntake {
-  /** At most a second of one core, which is how long the other instance's claims can wait. */
-  private static final int MAX_CLAIMS_IN_FLIGHT = 4_096;
-
-  /** A request is verified and offered in slices of this weight, between which other work runs. */
-  private static final int MAX_SLICE_WEIGHT = 64;
-
   private static final ClaimResult DEPOSED =
       new ClaimResult(ClaimResult.Status.QUEUE_FULL, "this copy of the ledger no longer leads");
 
@@ -87,7 +81,7 @@ final class ClaimIntake {
 
   /** Returns whether the caller may {@link #submit} now, and counts a refusal. */
   boolean tryAdmit(LedgerLeader leader) {
-    if (claimsInFlight >= MAX_CLAIMS_IN_FLIGHT || leader.isBacklogged()) {
+    if (claimsInFlight >= LedgerLimits.MAX_CLAIMS_IN_FLIGHT || leader.isBacklogged()) {
       shedCount++;
       return false;
     }
@@ -116,7 +110,7 @@ final class ClaimIntake {
       return;
     }
     int end = results.size();
-    for (int weight = 0; end < claims.size() && weight < MAX_SLICE_WEIGHT; end++) {
+    for (int weight = 0; end < claims.size() && weight < LedgerLimits.MAX_SLICE_WEIGHT; end++) {
       weight += getWeight(claims.get(end));
     }
     List<Claim> slice = claims.subList(results.size(), end);

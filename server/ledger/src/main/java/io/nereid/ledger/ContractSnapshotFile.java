@@ -48,9 +48,6 @@ final class ContractSnapshotFile {
           .withVersion(4, Map.of(3, in -> Codec.of(Header.class).read(in).addIncomeTables()));
   private static final Codec<BlobPages> BLOB_PAGES_CODEC = Codec.of(BlobPages.class).withVersion(1);
 
-  /** Keeps a block's sync from waiting behind gigabytes of dirty pages. */
-  private static final int SYNC_INTERVAL_BYTES = 32 << 20;
-
   /** The pages of a {@link BlobList} are small, so this many share one write. */
   private static final int BLOB_PAGES_PER_WRITE = 128;
 
@@ -212,7 +209,7 @@ final class ContractSnapshotFile {
       checksum.update(buffer.duplicate());
       file.write(position, buffer);
       position += buffer.capacity();
-      if (position - syncedPosition >= SYNC_INTERVAL_BYTES) {
+      if (position - syncedPosition >= LedgerLimits.SNAPSHOT_SYNC_INTERVAL_BYTES) {
         file.sync();
         syncedPosition = position;
       }

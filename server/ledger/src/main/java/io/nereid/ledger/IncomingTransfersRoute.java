@@ -39,8 +39,6 @@ import org.slf4j.LoggerFactory;
 final class IncomingTransfersRoute
     implements Service.Handler<LedgerOperations.TransfersRead, IncomingTransfer.Matches> {
   private static final Logger LOG = LoggerFactory.getLogger(IncomingTransfersRoute.class);
-  private static final int MAX_OPEN_READS = 32;
-  private static final int RETRY_MILLIS = 100;
 
   /** The zone's signature of the credit of the transfer {@code id}. */
   private record CreditProof(Hash id, Countersignature signature) {}
@@ -58,10 +56,12 @@ final class IncomingTransfersRoute
 
   @Override
   public void handle(LedgerOperations.TransfersRead query, Reply<IncomingTransfer.Matches> reply) {
-    if (openReadCount >= MAX_OPEN_READS) {
+    if (openReadCount >= LedgerLimits.MAX_OPEN_TRANSFER_READS) {
       throw new ApiException(
           ApiError.ofRetryable(
-              ErrorCode.OVERLOADED, "too many reads are in progress", RETRY_MILLIS));
+              ErrorCode.OVERLOADED,
+              "too many reads are in progress",
+              LedgerLimits.OVERLOAD_RETRY_MILLIS));
     }
     Address payee = query.read().channel();
     LedgerHead head = headSource.get();
@@ -137,7 +137,7 @@ final class IncomingTransfersRoute
               ApiError.ofRetryable(
                   ErrorCode.UNAVAILABLE,
                   "the transfer is unreadable on the ledger's disk",
-                  RETRY_MILLIS));
+                  LedgerLimits.OVERLOAD_RETRY_MILLIS));
     }
   }
 }

@@ -16,12 +16,6 @@ import java.util.Map;
  * Owned by the event loop.
  */
 final class LeaderAnnouncer {
-  private static final Duration REPORT_PERIOD = Duration.ofSeconds(1);
-  private static final Duration FOLLOWER_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Longer by more than a report's age, so that a node that all copies miss causes no election. */
-  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(6);
-
   private final EventLoop loop;
   private final Network network;
   private final HealthChecks checks;
@@ -40,7 +34,7 @@ final class LeaderAnnouncer {
   void start() {
     if (copy.hasPeers()) {
       copy.addLeadershipListener(() -> heardNanos.keySet().forEach(this::announceTo));
-      loop.scheduleRepeating(REPORT_PERIOD, this::reportReadiness);
+      loop.scheduleRepeating(LedgerLimits.READINESS_PERIOD, this::reportReadiness);
     }
   }
 
@@ -59,7 +53,10 @@ final class LeaderAnnouncer {
 
   private void reportReadiness() {
     long now = loop.nanoTime();
-    Duration timeout = copy.getLeader() == null ? FOLLOWER_TIMEOUT : LEADER_TIMEOUT;
+    Duration timeout =
+        copy.getLeader() == null
+            ? LedgerLimits.FOLLOWER_ROUTE_TIMEOUT
+            : LedgerLimits.LEADER_ROUTE_TIMEOUT;
     long heardCount =
         heardNanos.values().stream().filter(it -> now - it <= timeout.toNanos()).count();
     copy.reportReadiness(checks.isDisqualified() ? 0 : 1 + (int) heardCount);

@@ -36,20 +36,17 @@ import org.jspecify.annotations.Nullable;
  * The ledger's HTTP API. All but a transfer's terms is public, and each claim is its own authority.
  */
 final class LedgerApi {
-  private static final int MAX_OPEN_PAGES = 8;
-  private static final int OVERLOAD_RETRY_MILLIS = 100;
-
   static final ApiError OVERLOADED =
       ApiError.ofRetryable(
           ErrorCode.OVERLOADED,
           "the ledger has too many requests in progress",
-          OVERLOAD_RETRY_MILLIS);
+          LedgerLimits.OVERLOAD_RETRY_MILLIS);
 
   static final ApiError NO_LEADER =
       ApiError.ofRetryable(
           ErrorCode.UNAVAILABLE,
           "this copy of the ledger reaches no leader",
-          OVERLOAD_RETRY_MILLIS);
+          LedgerLimits.OVERLOAD_RETRY_MILLIS);
 
   private interface LeaderHandler<A, R> {
     void handle(LedgerLeader leader, A arguments, Reply<R> reply);
@@ -243,7 +240,7 @@ final class LedgerApi {
 
   private void readBlocks(LedgerOperations.Range range, Reply<Bytes> reply) {
     long fromHeight = Ranges.require("from", range.from(), 1, Long.MAX_VALUE);
-    requireCapacity(openPageCount < MAX_OPEN_PAGES);
+    requireCapacity(openPageCount < LedgerLimits.MAX_OPEN_PAGES);
     long height = chain.getHeight();
     requireCapacity(
         chain.tryReadBlocks(
@@ -317,7 +314,9 @@ final class LedgerApi {
     if (head == null) {
       throw new ApiException(
           ApiError.ofRetryable(
-              ErrorCode.UNAVAILABLE, "the first block is not durable yet", OVERLOAD_RETRY_MILLIS));
+              ErrorCode.UNAVAILABLE,
+              "the first block is not durable yet",
+              LedgerLimits.OVERLOAD_RETRY_MILLIS));
     }
     return head;
   }

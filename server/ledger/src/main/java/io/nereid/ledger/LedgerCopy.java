@@ -43,7 +43,6 @@ final class LedgerCopy {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerCopy.class);
   private static final String LOG_DIRECTORY = "replicated-log";
   private static final String MARKER_NAME = "has-copies";
-  private static final int MAX_FRAGMENT_BYTES = 1 << 20;
 
   private static final Codec<Fragment> FRAGMENT_CODEC = Codec.of(Fragment.class).withVersion(1);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC =
@@ -198,8 +197,8 @@ final class LedgerCopy {
 
   private void proposeUpdate(Update update) {
     byte[] encoded = Update.CODEC.encode(update);
-    for (int start = 0; start < encoded.length; start += MAX_FRAGMENT_BYTES) {
-      int end = Math.min(encoded.length, start + MAX_FRAGMENT_BYTES);
+    for (int start = 0; start < encoded.length; start += LedgerLimits.MAX_FRAGMENT_BYTES) {
+      int end = Math.min(encoded.length, start + LedgerLimits.MAX_FRAGMENT_BYTES);
       Bytes content = new Bytes(Arrays.copyOfRange(encoded, start, end));
       Objects.requireNonNull(log)
           .propose(FRAGMENT_CODEC.encode(new Fragment(start == 0, end == encoded.length, content)));

@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * So whatever is read from it leaves through {@link #runWhenCommitted}. Owned by the event loop.
  */
 final class LedgerLeader {
-  private static final int MAX_WAITERS = 8_192;
-  private static final int MAX_WAITING_TRANSFERS = 65_536;
-  private static final int MAX_WAITING_ZONE_BYTES = 64 << 20;
-
   private record Waiter(Runnable onCommitted, Runnable onDeposed) {}
 
   /** The parts of one {@link Update}. */
@@ -92,9 +88,9 @@ final class LedgerLeader {
 
   /** Returns true if so much awaits a stalled commit that requests must be shed. */
   boolean isBacklogged() {
-    return sumBatches(batch -> batch.waiters.size()) >= MAX_WAITERS
-        || sumBatches(batch -> batch.transfers.size()) >= MAX_WAITING_TRANSFERS
-        || sumBatches(batch -> batch.zoneByteCount) >= MAX_WAITING_ZONE_BYTES;
+    return sumBatches(batch -> batch.waiters.size()) >= LedgerLimits.MAX_WAITERS
+        || sumBatches(batch -> batch.transfers.size()) >= LedgerLimits.MAX_WAITING_TRANSFERS
+        || sumBatches(batch -> batch.zoneByteCount) >= LedgerLimits.MAX_WAITING_ZONE_BYTES;
   }
 
   void addTransfer(TransferStore.Addition addition) {

@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * every request while this copy does not lead.
  */
 final class PeerService {
-  private static final long SUBSCRIPTION_NANOS = 6 * LedgerTopics.RENEWAL_PERIOD.toNanos();
-
   private final EventLoop loop;
   private final Network network;
   private final SigningKey key;
@@ -80,7 +78,7 @@ final class PeerService {
 
   private void pushHead(LedgerHead head) {
     long now = loop.nanoTime();
-    subscribers.values().removeIf(renewedAt -> now - renewedAt > SUBSCRIPTION_NANOS);
+    subscribers.values().removeIf(renewedAt -> now - renewedAt > LedgerLimits.SUBSCRIPTION_NANOS);
     byte[] payload = LedgerTopics.RESPONSES.codec().encode(new LedgerTopics.NewHead(head));
     for (NodeId subscriber : subscribers.keySet()) {
       network.sendBytes(subscriber, LedgerTopics.RESPONSES.id(), payload);

@@ -24,9 +24,6 @@ import org.slf4j.LoggerFactory;
 final class RecordServer {
   private static final Logger LOG = LoggerFactory.getLogger(RecordServer.class);
 
-  /** The log's heartbeats wait behind a reply. */
-  private static final int MAX_REPLY_BYTES = 1 << 20;
-
   private final EventLoop loop;
   private final Network network;
   private final Chain chain;
@@ -45,7 +42,7 @@ final class RecordServer {
         CopyTopics.FETCHES,
         (peer, request) -> {
           if (peer.role() == NodeId.Role.LEDGER
-              && network.getQueuedBytes(peer) < MAX_REPLY_BYTES
+              && network.getQueuedBytes(peer) < LedgerLimits.MAX_CATCH_UP_REPLY_BYTES
               && servedPeers.add(peer)) {
             Read read = new Read(request);
             chain.runWhenDurable(
@@ -92,7 +89,7 @@ final class RecordServer {
                 takeRecords(transfers),
                 takeRecords(zoneBlocks),
                 takeRecords(blocks),
-                byteCount < MAX_REPLY_BYTES);
+                byteCount < LedgerLimits.MAX_CATCH_UP_REPLY_BYTES);
       } catch (UncheckedIOException | MalformedException e) {
         LOG.error("A record after {} is unreadable: {}", request.from(), e.getMessage());
       }
@@ -100,7 +97,7 @@ final class RecordServer {
 
     private <T> List<T> takeRecords(Iterator<T> source) {
       List<T> records = new ArrayList<>();
-      while (byteCount < MAX_REPLY_BYTES && source.hasNext()) {
+      while (byteCount < LedgerLimits.MAX_CATCH_UP_REPLY_BYTES && source.hasNext()) {
         records.add(source.next());
       }
       return records;

@@ -28,12 +28,6 @@ import org.jspecify.annotations.Nullable;
  * contract never reads this store. Owned by the event loop.
  */
 final class TransferStore {
-  /** Bounds an answer. Any payer can add a transfer with a reference. */
-  private static final int MAX_MATCHES = 100;
-
-  /** Bounds the heap and the start's replay. Anyone can file old receipts and debits. */
-  private static final int MAX_RECEIPTS = 250_000;
-
   /** Exactly one component is present. */
   record Entry(@Nullable IncomingTransfer transfer, @Nullable Receipt receipt) {}
 
@@ -87,11 +81,11 @@ final class TransferStore {
   boolean accepts(Addition addition) {
     IncomingTransfer transfer = addition.entry.transfer;
     if (transfer != null) {
-      return (!addition.isSettled || transfers.getCount() < MAX_RECEIPTS)
+      return (!addition.isSettled || transfers.getCount() < LedgerLimits.MAX_RECEIPTS)
           && findById(transfer.computeId()).isEmpty();
     }
     Hash id = Objects.requireNonNull(addition.entry.receipt).debit().transfer().id();
-    return receipts.getCount() < MAX_RECEIPTS && !receipts.contains(id);
+    return receipts.getCount() < LedgerLimits.MAX_RECEIPTS && !receipts.contains(id);
   }
 
   void applyAddition(Addition addition) {
@@ -111,12 +105,12 @@ final class TransferStore {
 
   /** Like {@link #findReceipts}, for the transfers. */
   List<Long> findTransfers(Address payee, long fromIndex) {
-    return transfers.listPositions(payee, fromIndex, MAX_MATCHES);
+    return transfers.listPositions(payee, fromIndex, LedgerLimits.MAX_TRANSFER_MATCHES);
   }
 
   /** Returns the positions of a page of the receipts of {@code payee}, in the order of arrival. */
   List<Long> findReceipts(Address payee, long fromIndex) {
-    return receipts.listPositions(payee, fromIndex, MAX_MATCHES);
+    return receipts.listPositions(payee, fromIndex, LedgerLimits.MAX_TRANSFER_MATCHES);
   }
 
   /** Returns the position of the transfer {@code id}, or none. */
@@ -163,7 +157,7 @@ final class TransferStore {
     transfers.addEntry(id, transfer.terms().recipient(), position);
     Hash key = hashReference(transfer.terms().recipient(), transfer.terms().reference());
     int matchCount = listMatches(key).size();
-    if (matchCount < MAX_MATCHES) {
+    if (matchCount < LedgerLimits.MAX_TRANSFER_MATCHES) {
       positionsByReference.putRow(key.word0(), key.word1(), matchCount, position);
     }
   }

@@ -23,11 +23,6 @@ import org.slf4j.LoggerFactory;
  * Owned by the event loop.
  */
 final class ZoneBlockStore {
-  /** Three times the unreleased blocks that one watchtower may hold. */
-  private static final long MAX_ZONE_BYTES = 192 << 20;
-
-  private static final long MAX_BATCH_BYTES = 2 << 20;
-  private static final int MAX_OPEN_READS = 4;
   private static final Codec<StoredBlock> CODEC = Codec.of(StoredBlock.class).withVersion(1);
 
   record StoredBlock(int zone, ZoneBlock block) {}
@@ -69,7 +64,8 @@ final class ZoneBlockStore {
     ZoneIndex index = getIndex(addition.zone);
     for (ZoneBlock block : addition.blocks) {
       Location known = index.locationsByHeight.get(block.id().height());
-      if (known == null && index.byteCount + block.payload().size() <= MAX_ZONE_BYTES) {
+      if (known == null
+          && index.byteCount + block.payload().size() <= LedgerLimits.MAX_ZONE_BYTES) {
         appendBlock(new StoredBlock(addition.zone, block));
       } else if (known == null || !known.id.equals(block.id())) {
         return;
@@ -105,7 +101,7 @@ final class ZoneBlockStore {
   void tryReadBlocks(int zone, long fromHeight, Consumer<List<ZoneBlock>> callback) {
     Map<Long, Location> locations = getIndex(zone).locationsByHeight;
     List<Long> positions = new ArrayList<>();
-    for (long byteCount = 0; byteCount < MAX_BATCH_BYTES; ) {
+    for (long byteCount = 0; byteCount < LedgerLimits.MAX_ZONE_READ_BYTES; ) {
       Location location = locations.get(fromHeight + positions.size());
       if (location == null || location.position >= log.getDurablePosition()) {
         break;
@@ -113,7 +109,7 @@ final class ZoneBlockStore {
       positions.add(location.position);
       byteCount += location.byteCount;
     }
-    if (positions.isEmpty() || openReadCount >= MAX_OPEN_READS) {
+    if (positions.isEmpty() || openReadCount >= LedgerLimits.MAX_OPEN_ZONE_READS) {
       return;
     }
     openReadCount++;

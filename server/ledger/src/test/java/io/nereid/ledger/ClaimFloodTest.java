@@ -40,7 +40,8 @@ class ClaimFloodTest {
 
   private final Contract contract = new Contract(createGenesis(ZONE_COUNT, WINDOW));
   private final ContractReader reader = new ContractReader(contract);
-  private ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, WINDOW);
+  private ClaimQueue queue =
+      new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, WINDOW);
 
   @Test
   void claimAboutAnExitCostsLittleHoweverManyReceiptsItHas() {

@@ -38,7 +38,8 @@ class ClaimQueueTest {
 
   private Genesis genesis = createGenesis(ZONE_COUNT, WINDOW);
   private Contract contract = new Contract(genesis);
-  private ClaimQueue queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, WINDOW);
+  private ClaimQueue queue =
+      new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, WINDOW);
   private long nextId;
 
   @Test
@@ -155,7 +156,7 @@ class ClaimQueueTest {
     int exitCount = 250_000;
     genesis = createGenesis(ZONE_COUNT, LONG_WINDOW);
     contract = new Contract(genesis);
-    queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, Long.MAX_VALUE);
+    queue = new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, Long.MAX_VALUE);
     ContractReader reader = new ContractReader(contract);
     offer(createDeposit(0, exitCount, 3L * exitCount));
     IntStream.range(0, 2)

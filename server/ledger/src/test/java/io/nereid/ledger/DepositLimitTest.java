@@ -22,7 +22,7 @@ class DepositLimitTest {
 
   private final Contract contract = new Contract(createGenesis());
   private final ClaimQueue queue =
-      new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, WINDOW);
+      new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, WINDOW);
   private int depositCount;
 
   @BeforeEach

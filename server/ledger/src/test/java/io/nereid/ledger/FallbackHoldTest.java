@@ -29,7 +29,7 @@ class FallbackHoldTest {
 
   private final Contract contract = new Contract(createGenesis(2, WINDOW));
   private final ClaimQueue queue =
-      new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, WINDOW);
+      new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, WINDOW);
   private int round;
 
   @Test

@@ -26,7 +26,7 @@ class LaneFairnessTest {
 
   private final Contract contract = new Contract(createGenesis(ZONE_COUNT, 3_600));
   private final ClaimQueue queue =
-      new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, 3_600);
+      new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, 3_600);
   private long nextId = 1;
 
   @Test

@@ -87,7 +87,7 @@ final class LedgerFixture {
       blocks.add(contract.finishBlock(false));
       replica.finishBlock(false);
     }
-    queue = new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
+    queue = new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, fallbackWindow);
   }
 
   static SigningKey createWatchtowerKey(int slot) {

@@ -21,11 +21,11 @@ import org.junit.jupiter.api.Test;
 /** The default channel limit, at its full size. */
 class OpenLimitsTest {
   private static final int DEPOSITS_PER_BLOCK =
-      ClaimQueue.MAX_DEPOSIT_BATCHES_PER_BLOCK * DepositBatch.MAX_ITEMS;
+      LedgerLimits.MAX_DEPOSIT_BATCHES_PER_BLOCK * DepositBatch.MAX_ITEMS;
 
   private final Contract contract = new Contract(createGenesis(2, WINDOW, 10_000_000));
   private final ClaimQueue queue =
-      new ClaimQueue(contract, ClaimQueue.DEFAULT_DISPUTE_CAPACITY, WINDOW);
+      new ClaimQueue(contract, LedgerLimits.DEFAULT_DISPUTE_CAPACITY, WINDOW);
   private int depositCount;
 
   /** A replica's default heap is sized for 1,500,000 channels. */

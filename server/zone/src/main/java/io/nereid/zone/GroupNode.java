@@ -26,7 +26,6 @@ import io.nereid.zone.replica.ReadinessProbe;
 import io.nereid.zone.replica.RecoveryProbe;
 import io.nereid.zone.replica.Replica;
 import io.nereid.zone.replica.ZoneKeys;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,8 +43,6 @@ public final class GroupNode {
 
   /** Which log the data directory holds. The first release stored only the generation. */
   private record CurrentLog(int generation, List<Integer> zones) {}
-
-  private static final Duration TOPOLOGY_PERIOD = Duration.ofMillis(100);
 
   private final GroupContext group;
   private final AtomicFile currentLogFile;
@@ -91,7 +88,7 @@ public final class GroupNode {
     group.contexts().setListener(zone -> node.serveZone(zone, keys, api));
     MoveApi.addRoute(group, keys, () -> node.replica);
     if (topology.groups() != null) {
-      env.loop().scheduleRepeating(TOPOLOGY_PERIOD, () -> node.replica.followTopology());
+      env.loop().scheduleRepeating(ZoneLimits.TOPOLOGY_PERIOD, () -> node.replica.followTopology());
     }
     env.network().subscribe(LinkUpdate.TOPIC, node::onLinkUpdate);
     ReadinessProbe.start(group, () -> node.replica);

@@ -1,5 +1,6 @@
 package io.nereid.ledger.queue;
 
+import io.nereid.ledger.LedgerLimits;
 import io.nereid.ledger.table.RowTable;
 import io.nereid.ledger.table.TableSet;
 import io.nereid.protocol.core.Address;
@@ -12,9 +13,6 @@ import java.util.Map;
  * retry precedes every exit that was first tried later.
  */
 final class ArrivalOrder {
-  /** More than the channels that a zone's replicas hold, so only forged evidence reaches it. */
-  private static final int MAX_EVICTED_PER_ZONE = 1 << 22;
-
   /** By zone: an evicted exit's key, and its number. */
   private final Map<Integer, RowTable> evicted = new HashMap<>();
 
@@ -33,7 +31,7 @@ final class ArrivalOrder {
     RowTable table =
         evicted.computeIfAbsent(
             channel.zone(), _ -> new TableSet(TableSet.Snapshot.EMPTY).openRowTable(4, 1));
-    if (table.size() < MAX_EVICTED_PER_ZONE) {
+    if (table.size() < LedgerLimits.MAX_EVICTED_PER_ZONE) {
       Hash key = channel.key().value();
       table.putRow(key.word0(), key.word1(), key.word2(), key.word3(), arrivalIndex);
     }

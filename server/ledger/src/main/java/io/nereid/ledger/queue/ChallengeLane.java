@@ -1,5 +1,6 @@
 package io.nereid.ledger.queue;
 
+import io.nereid.ledger.LedgerLimits;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.contract.Instruction.Dispute;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  * challenges at will, so a repeated one that must wait holds only its own exit.
  */
 final class ChallengeLane implements Lane {
-  /** Bounds a block's size. */
-  private static final int MAX_HOLDS_PER_BLOCK = 16_384;
-
   private static final class Tier {
     final FairLane<Address, Dispute> disputes;
 
@@ -37,7 +35,7 @@ final class ChallengeLane implements Lane {
         new FairLane<>(
             claim -> claim.payments().getFirst().debit().sender(),
             claim -> claim,
-            ClaimQueue.PAYMENT_CAPACITY);
+            LedgerLimits.PAYMENT_CAPACITY);
 
     final Lane lane;
 
@@ -137,7 +135,7 @@ final class ChallengeLane implements Lane {
     }
     recentExits.clear();
     List<Address> holds = new ArrayList<>();
-    while (holds.size() < MAX_HOLDS_PER_BLOCK && !pendingHolds.isEmpty()) {
+    while (holds.size() < LedgerLimits.MAX_HOLDS_PER_BLOCK && !pendingHolds.isEmpty()) {
       Address channel = pendingHolds.removeFirst();
       if (reader.needsHold(channel)) {
         holds.add(channel);
@@ -175,7 +173,7 @@ final class ChallengeLane implements Lane {
       return;
     }
     BitSet indices = request.getValue();
-    for (int index : indices.stream().limit(MAX_HOLDS_PER_BLOCK).toArray()) {
+    for (int index : indices.stream().limit(LedgerLimits.MAX_HOLDS_PER_BLOCK).toArray()) {
       indices.clear(index);
       Address channel = reader.findExitToHold(request.getKey(), index);
       if (channel != null) {

@@ -1,5 +1,6 @@
 package io.nereid.ledger.queue;
 
+import io.nereid.ledger.LedgerLimits;
 import io.nereid.ledger.contract.ClaimRejectedException;
 import io.nereid.ledger.contract.Contract;
 import io.nereid.ledger.contract.ContractReader;
@@ -27,27 +28,6 @@ import org.jspecify.annotations.Nullable;
  * each channel. It is not durable. The thread that owns the contract owns it.
  */
 public final class ClaimQueue {
-  /** Bounds a block's events. It funds 12 million channels in 1,200 blocks. */
-  public static final int MAX_DEPOSIT_BATCHES_PER_BLOCK = 20;
-
-  /** The capacity of each dispute lane: a whole zone's channels with room to spare. */
-  public static final int DEFAULT_DISPUTE_CAPACITY = 400_000;
-
-  /** Books, last books, a close request, a retirement and a registration for each zone. */
-  private static final int BOOKS_CAPACITY = 5 * Genesis.MAX_ZONES;
-
-  /** Closing totals, and an attestation and a change for each slot, of each zone. */
-  private static final int APPROVAL_CAPACITY = 7 * Genesis.MAX_ZONES;
-
-  static final int PAYMENT_CAPACITY = 4_096;
-  private static final int DEPOSIT_CAPACITY = 65_536;
-  private static final int DEPOSIT_BATCH_CAPACITY = 10 * MAX_DEPOSIT_BATCHES_PER_BLOCK;
-  private static final int BOND_CAPACITY = 4_096;
-  private static final int WITHDRAWAL_CAPACITY = 400_000;
-
-  /** Bounds a block's work on a lane whose instructions have ceased to take effect. */
-  private static final int MAX_DROPPED_PER_BLOCK = 8_192;
-
   /** The instructions that took effect in a block, in order. */
   public record Selection(List<Instruction> instructions, boolean windowsPaused) {}
 
@@ -67,21 +47,23 @@ public final class ClaimQueue {
   private final ContractReader reader;
   private final DepositLimit depositLimit;
   private final FairLane<Class<?>, Instruction> books =
-      new FairLane<>(Instruction::zone, Instruction::getClass, BOOKS_CAPACITY);
+      new FairLane<>(Instruction::zone, Instruction::getClass, LedgerLimits.BOOKS_CAPACITY);
   private final FairLane<Object, Instruction> approvals =
-      new FairLane<>(Instruction::zone, ClaimQueue::getApprover, APPROVAL_CAPACITY);
+      new FairLane<>(Instruction::zone, ClaimQueue::getApprover, LedgerLimits.APPROVAL_CAPACITY);
   private final FairLane<Instruction, Instruction> unsettledPayments =
-      new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
+      new FairLane<>(Instruction::zone, claim -> claim, LedgerLimits.PAYMENT_CAPACITY);
   private final FairLane<Instruction, Instruction> settledPayments =
-      new FairLane<>(Instruction::zone, claim -> claim, PAYMENT_CAPACITY);
+      new FairLane<>(Instruction::zone, claim -> claim, LedgerLimits.PAYMENT_CAPACITY);
   private final FairLane<Instruction, Instruction> withdrawals =
-      new FairLane<>(Instruction::zone, withdrawal -> withdrawal, WITHDRAWAL_CAPACITY);
+      new FairLane<>(Instruction::zone, withdrawal -> withdrawal, LedgerLimits.WITHDRAWAL_CAPACITY);
   private final FairLane<Hash, Instruction.Deposit> deposits =
-      new FairLane<>(Instruction.Deposit::account, Instruction.Deposit::id, DEPOSIT_CAPACITY);
+      new FairLane<>(
+          Instruction.Deposit::account, Instruction.Deposit::id, LedgerLimits.DEPOSIT_CAPACITY);
   private final FairLane<Instruction, Instruction.Deposits> depositBatches =
-      new FairLane<>(Instruction.Deposits::getAccount, batch -> batch, DEPOSIT_BATCH_CAPACITY);
+      new FairLane<>(
+          Instruction.Deposits::getAccount, batch -> batch, LedgerLimits.DEPOSIT_BATCH_CAPACITY);
   private final FairLane<Hash, Instruction.TopUpBond> bonds =
-      new FairLane<>(Instruction::zone, Instruction.TopUpBond::id, BOND_CAPACITY);
+      new FairLane<>(Instruction::zone, Instruction.TopUpBond::id, LedgerLimits.BOND_CAPACITY);
   private final ChallengeLane challenges;
   private final ExitLane exits;
   private final FairLane<Address, Dispute> topUps;
@@ -123,7 +105,10 @@ public final class ClaimQueue {
             new Allocation("top_ups", topUps, 4, Priority.SHARED),
             new Allocation("deposits", deposits, 44, Priority.SHARED),
             new Allocation(
-                "deposit_batches", depositBatches, MAX_DEPOSIT_BATCHES_PER_BLOCK, Priority.NEVER),
+                "deposit_batches",
+                depositBatches,
+                LedgerLimits.MAX_DEPOSIT_BATCHES_PER_BLOCK,
+                Priority.NEVER),
             new Allocation("bonds", bonds, 2, Priority.SHARED));
   }
 
@@ -388,7 +373,7 @@ public final class ClaimQueue {
   private void takeFrom(Lane lane, List<Instruction> block, int maxCount) {
     int maxBlockSize = Math.min(block.size() + maxCount, blockCapacity);
     while (block.size() < maxBlockSize
-        && droppedCounts.getOrDefault(lane, 0) < MAX_DROPPED_PER_BLOCK) {
+        && droppedCounts.getOrDefault(lane, 0) < LedgerLimits.MAX_DROPPED_PER_BLOCK) {
       Instruction instruction = lane.poll();
       if (instruction == null) {
         return;

@@ -1,5 +1,6 @@
 package io.nereid.ledger.queue;
 
+import io.nereid.ledger.LedgerLimits;
 import io.nereid.ledger.contract.ContractReader;
 import io.nereid.ledger.contract.Instruction;
 import io.nereid.ledger.contract.Instruction.Dispute;
@@ -37,9 +38,6 @@ final class ExitLane implements Lane {
 
   private static final Comparator<QueuedExit> ORDER =
       Comparator.comparing(QueuedExit::balance).reversed().thenComparing(AGE_ORDER);
-
-  /** While both wait, live zones get one in this many exits. */
-  private static final int LIVE_ZONE_PERIOD = 8;
 
   private final ContractReader reader;
   private final int capacity;
@@ -106,7 +104,7 @@ final class ExitLane implements Lane {
   @Override
   public @Nullable Instruction poll() {
     int zone =
-        ++pollCount % LIVE_ZONE_PERIOD == 0
+        ++pollCount % LedgerLimits.LIVE_ZONE_EXIT_PERIOD == 0
             ? liveRotation.selectNext(index -> hasExits(index) && !reader.isSilentOrSealed(index))
             : -1;
     if (zone < 0) {

@@ -1,5 +1,6 @@
 package io.nereid.ledger.queue;
 
+import io.nereid.ledger.LedgerLimits;
 import io.nereid.ledger.contract.Contract;
 import io.nereid.protocol.api.ClaimResult;
 import io.nereid.protocol.core.Genesis;
@@ -15,12 +16,6 @@ import java.util.function.Supplier;
  * thread that owns the contract owns it.
  */
 public final class ExpiringOrders {
-  private static final int MIN_LIFETIME_BLOCKS = 10;
-  private static final int MIN_LIFETIME_MILLIS = 60_000;
-
-  /** About 10 MB. Beyond it the oldest rejection is forgotten, and signatures expire earlier. */
-  private static final int MAX_REJECTIONS = 100_000;
-
   private final Contract contract;
   private final long lifetimeBlocks;
 
@@ -34,7 +29,9 @@ public final class ExpiringOrders {
     this.contract = contract;
     this.voidHeight = contract.getHeight();
     this.lifetimeBlocks =
-        Math.max(MIN_LIFETIME_BLOCKS, MIN_LIFETIME_MILLIS / genesis.blockIntervalMillis());
+        Math.max(
+            LedgerLimits.MIN_ORDER_LIFETIME_BLOCKS,
+            LedgerLimits.MIN_ORDER_LIFETIME_MILLIS / genesis.blockIntervalMillis());
   }
 
   /**
@@ -60,7 +57,7 @@ public final class ExpiringOrders {
     // The rejection of a void signature is final too, so it voids the later ones.
     if (result.status() == ClaimResult.Status.REJECTED) {
       rejectionHeights.putLast(order.orderId(), height);
-      if (rejectionHeights.size() > MAX_REJECTIONS) {
+      if (rejectionHeights.size() > LedgerLimits.MAX_ORDER_REJECTIONS) {
         voidHeight = rejectionHeights.pollFirstEntry().getValue();
       }
     }

@@ -11,6 +11,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.evidence.CreditRecord;
 import io.nereid.protocol.evidence.ProvenBlock;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,11 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes each released block's records to the open streams. Owned by the client loop. */
 final class ChannelWatchers {
-  /** Each watcher multiplies the work of a credit, and a channel's owner can open any number. */
-  private static final int MAX_WATCHERS_PER_CHAIN = 256;
-
-  private static final int MAX_WATCHERS = 262_144;
-
   /** An open stream, or a gateway's subscription. */
   interface Watcher {
     /** {@code credit} is null for a state, whose finality a later block decides. */
@@ -66,9 +62,9 @@ final class ChannelWatchers {
   private boolean tryAdd(
       Address channel, ChainName chain, Watcher watcher, Predicate<Watcher> isCounted) {
     Key key = new Key(channel.key(), chain);
-    if (watcherCount >= MAX_WATCHERS
+    if (watcherCount >= ZoneLimits.MAX_WATCHERS
         || watchers.getOrDefault(key, List.of()).stream().filter(isCounted).count()
-            >= MAX_WATCHERS_PER_CHAIN) {
+            >= ZoneLimits.MAX_WATCHERS_PER_CHAIN) {
       return false;
     }
     watcherCount++;

@@ -5,6 +5,7 @@ import io.nereid.peer.gateway.GatewayTopics;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,11 +25,6 @@ import org.jspecify.annotations.Nullable;
  * once only if its channel has news. Owned by the client loop.
  */
 final class GatewaySessions {
-  private static final int MAX_TOKENS_PER_CHECK = 256;
-
-  /** Frees a dead gateway's streams within the 5 s in which their clients reconnect. */
-  private static final int MAX_SILENT_TICKS = 3;
-
   private final EventLoop loop;
   private final GatewayEndpoint endpoint;
   private final int zoneCount;
@@ -151,7 +147,8 @@ final class GatewaySessions {
     Objects.requireNonNull(sessions.get(names.get((int) (tickCount++ % names.size()))))
         .endExpiredSubscriptions(feeds.firstEntry().getValue().getTimeMillis());
     for (NodeId gateway : names) {
-      if (Objects.requireNonNull(sessions.get(gateway)).countSilentTick() > MAX_SILENT_TICKS) {
+      if (Objects.requireNonNull(sessions.get(gateway)).countSilentTick()
+          > ZoneLimits.MAX_SILENT_GATEWAY_TICKS) {
         startSession(gateway, 0);
       }
     }
@@ -166,7 +163,9 @@ final class GatewaySessions {
 
   private void verifyTokens() {
     List<GatewaySubscriber> batch = new ArrayList<>();
-    while (!isVerifying && !unverified.isEmpty() && batch.size() < MAX_TOKENS_PER_CHECK) {
+    while (!isVerifying
+        && !unverified.isEmpty()
+        && batch.size() < ZoneLimits.MAX_TOKENS_PER_CHECK) {
       GatewaySubscriber next = unverified.remove();
       if (next.needsVerification()) {
         batch.add(next);

@@ -16,6 +16,7 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.Inbox;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.Router;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.Clients;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
@@ -36,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupApi implements Clients {
   private static final int TICKS_PER_CONFIRMATION = 5;
-
-  /** Of the released blocks that await the client loop. An entry counts 1. */
-  private static final int MAX_UNREAD_WEIGHT = 65_536;
 
   private static final int BLOCK_WEIGHT = 64;
 
@@ -171,7 +169,7 @@ public final class GroupApi implements Clients {
 
   @Override
   public boolean isLagging() {
-    return unreadWeight.get() >= MAX_UNREAD_WEIGHT;
+    return unreadWeight.get() >= ZoneLimits.MAX_UNREAD_BLOCK_WEIGHT;
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.nereid.zone.api;
 
 import io.nereid.peer.gateway.GatewayTopics.Event;
 import io.nereid.protocol.codec.Bytes;
-import io.nereid.runtime.net.Network;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,15 +13,8 @@ import java.util.Map;
  * budget it keeps only each chain's head, and the gateway reads the records as pages.
  */
 final class NoticeQueue {
-  private static final int MAX_RECORD_BYTES = 4 << 20;
-
-  /** Leaves the rest of the connection's queue to responses. */
-  private static final int MAX_CONNECTION_BYTES = Network.MAX_QUEUED_BYTES / 2;
-
   /** Of an event without a record. The longest has an error. */
   private static final int MAX_EVENT_BYTES = 500;
-
-  private static final int MAX_EVENTS_PER_NOTICE = 4_096;
 
   private final List<Event> events = new ArrayList<>();
 
@@ -44,7 +37,8 @@ final class NoticeQueue {
 
   /** Returns whether a record fits, if {@code connectionBytes} already wait for the gateway. */
   boolean hasRecordCapacity(long connectionBytes) {
-    return recordBytes < MAX_RECORD_BYTES && connectionBytes + recordBytes < MAX_CONNECTION_BYTES;
+    return recordBytes < ZoneLimits.MAX_NOTICE_RECORD_BYTES
+        && connectionBytes + recordBytes < ZoneLimits.MAX_NOTICE_CONNECTION_BYTES;
   }
 
   void addRecord(long id, long sequence, Bytes credit) {
@@ -66,9 +60,13 @@ final class NoticeQueue {
   List<List<Event>> takeNotices() {
     List.copyOf(heads.keySet()).forEach(this::moveHeadToEvents);
     List<List<Event>> notices = new ArrayList<>();
-    for (int from = 0; from == 0 || from < events.size(); from += MAX_EVENTS_PER_NOTICE) {
+    for (int from = 0;
+        from == 0 || from < events.size();
+        from += ZoneLimits.MAX_EVENTS_PER_NOTICE) {
       notices.add(
-          List.copyOf(events.subList(from, Math.min(events.size(), from + MAX_EVENTS_PER_NOTICE))));
+          List.copyOf(
+              events.subList(
+                  from, Math.min(events.size(), from + ZoneLimits.MAX_EVENTS_PER_NOTICE))));
     }
     events.clear();
     recordBytes = 0;

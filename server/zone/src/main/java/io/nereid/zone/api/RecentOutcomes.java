@@ -8,6 +8,7 @@ import io.nereid.protocol.codec.Decoder;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.evidence.StateRecord;
+import io.nereid.zone.ZoneLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * watchtower. A miss decides nothing. Owned by the client loop.
  */
 final class RecentOutcomes {
-  private static final int MAX_SIZE = 16_384;
-
   private static final Codec<Outcome> CODEC = Codec.of(Outcome.class);
 
   private static final int BUFFER_STEP_BYTES = 256;
@@ -25,13 +24,13 @@ final class RecentOutcomes {
    * A circular array of encoded outcomes. Its buffers are overwritten, because an object for each
    * outcome would live long enough for the collector to copy it several times.
    */
-  private final byte[][] buffers = new byte[MAX_SIZE][];
+  private final byte[][] buffers = new byte[ZoneLimits.MAX_RECENT_OUTCOMES][];
 
-  private final long[] hashCodes = new long[MAX_SIZE];
+  private final long[] hashCodes = new long[ZoneLimits.MAX_RECENT_OUTCOMES];
 
   // Hash chains of sequence numbers, newest first. A chain ends at one that was overwritten.
-  private final long[] newestByBucket = new long[MAX_SIZE];
-  private final long[] previousByIndex = new long[MAX_SIZE];
+  private final long[] newestByBucket = new long[ZoneLimits.MAX_RECENT_OUTCOMES];
+  private final long[] previousByIndex = new long[ZoneLimits.MAX_RECENT_OUTCOMES];
 
   private final long seed;
   private long firstSequence = 1;
@@ -62,7 +61,7 @@ final class RecentOutcomes {
     int bucket = toIndex(hashCodes[index]);
     previousByIndex[index] = newestByBucket[bucket];
     newestByBucket[bucket] = nextSequence++;
-    firstSequence = Math.max(firstSequence, nextSequence - MAX_SIZE);
+    firstSequence = Math.max(firstSequence, nextSequence - ZoneLimits.MAX_RECENT_OUTCOMES);
   }
 
   /** Finds only a copy with the signature that was verified, so the caller need not verify it. */
@@ -94,7 +93,7 @@ final class RecentOutcomes {
   }
 
   private static int toIndex(long value) {
-    return Math.floorMod(value, MAX_SIZE);
+    return Math.floorMod(value, ZoneLimits.MAX_RECENT_OUTCOMES);
   }
 
   private static @Nullable DebitEvidence findDebit(@Nullable Outcome outcome) {

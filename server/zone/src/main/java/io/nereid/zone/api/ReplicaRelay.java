@@ -13,6 +13,7 @@ import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.RelayedExchange;
 import io.nereid.runtime.http.Responses;
 import io.nereid.runtime.http.Router;
+import io.nereid.zone.ZoneLimits;
 import java.lang.classfile.Label;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * clients' sockets, codecs and tokens (journal/client-loop.md). Each direction keeps its order.
  */
 final class ReplicaRelay implements Relay {
-  /** The calls that may wait for the replica's loop, as while it loads a snapshot. */
-  private static final int MAX_WAITING_CALLS = 32_768;
-
   private static final ApiError OVERLOADED =
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many requests await the replica", 100);
 
@@ -62,7 +60,7 @@ final class ReplicaRelay implements Relay {
 
   @Override
   public <T> void call(Reply<T> reply, Consumer<Reply<T>> task) {
-    if (toReplica.size() >= MAX_WAITING_CALLS) {
+    if (toReplica.size() >= ZoneLimits.MAX_RELAYED_CALLS) {
       reply.fail(OVERLOADED);
     } else {
       toReplica.post(() -> Relay.runGuarded(new RelayedReply<>(reply), task));
@@ -71,7 +69,7 @@ final class ReplicaRelay implements Relay {
 
   /** Answers {@code exchange} with a route of the replica's loop, such as its status. */
   void forwardExchange(HttpExchange exchange) {
-    if (toReplica.size() >= MAX_WAITING_CALLS) {
+    if (toReplica.size() >= ZoneLimits.MAX_RELAYED_CALLS) {
       throw new ApiException(OVERLOADED);
     }
     HttpExchange relayed = new RelayedExchange(exchange, toClients::post);

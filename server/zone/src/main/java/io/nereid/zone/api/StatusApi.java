@@ -9,8 +9,8 @@ import io.nereid.runtime.http.Router;
 import io.nereid.runtime.metrics.HealthCheck;
 import io.nereid.runtime.metrics.Metrics;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.Leader;
-import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.replica.Replica;
 import io.nereid.zone.state.ChainHead;
@@ -180,7 +180,7 @@ final class StatusApi {
             ? null
             : leader.listQuorumWatchtowers().stream().map(NodeId::toString).toList(),
         context.routes().listSilentReplicas().stream().map(NodeId::toString).toList(),
-        context.clients().countHeardGateways(RouteMonitor.SILENCE));
+        context.clients().countHeardGateways(ZoneLimits.MAX_ROUTE_SILENCE));
   }
 
   private void registerLeaderCheck(

@@ -27,8 +27,8 @@ import io.nereid.protocol.evidence.TitleList;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.Router;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.ZoneContext;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * this object, and only what uses {@link LeaderCalls} runs on the replica's loop.
  */
 final class ZoneApi {
-  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
-
   private final ZoneContext context;
   private final EventLoop loop;
   private final ReplicaRelay relay;
@@ -60,7 +58,7 @@ final class ZoneApi {
     this.relay = relay;
     this.leader = leader;
     this.currentFeed = currentFeed;
-    streams = new ChainStream.Context(loop, KEEP_ALIVE_INTERVAL);
+    streams = new ChainStream.Context(loop, ZoneLimits.STREAM_KEEP_ALIVE_INTERVAL);
   }
 
   void addRoutes(Router router, Service service, ReadAuthorizer authorizer) {

@@ -10,6 +10,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneReads;
 import java.util.ArrayDeque;
@@ -22,9 +23,6 @@ import java.util.stream.Stream;
 
 /** The client loop's view of one term of a zone's leader. Owned by the client loop. */
 final class ZoneFeed {
-  /** A new leader gets all subscriptions at once, and its rounds must go on between these. */
-  private static final int MAX_HEADS_PER_CALL = 512;
-
   /** Fewer cache misses do not pay for a call. */
   private static final int MIN_PREFETCH_COUNT = 8;
 
@@ -126,7 +124,7 @@ final class ZoneFeed {
     }
     List<HeadRead> batch =
         Stream.generate(headReads::remove)
-            .limit(Math.min(headReads.size(), MAX_HEADS_PER_CALL))
+            .limit(Math.min(headReads.size(), ZoneLimits.MAX_HEADS_PER_CALL))
             .toList();
     relay.runOnReplicaLoop(
         () -> {

@@ -14,11 +14,11 @@ import io.nereid.protocol.core.Genesis;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneState;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,20 +40,6 @@ final class Admission {
   static final ApiError OVERLOADED =
       ApiError.ofRetryable(
           ErrorCode.OVERLOADED, "the zone is overloaded; submit the same transfer again", 100);
-
-  private static final int MAX_OPEN_REQUESTS = 32_768;
-  private static final int MAX_HELD_REQUESTS = 8_192;
-
-  /** Two full batches, so that an idle zone accepts a burst. */
-  private static final int MIN_UNRELEASED_LIMIT = 2 * Sequencer.MAX_SUBMISSIONS;
-
-  private static final Duration TICK = Duration.ofMillis(100);
-
-  /** For this long after a request was shed, pipelines have gaps. */
-  private static final long SHEDDING_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** How long a transfer waits for a predecessor that travels on another connection. */
-  private static final Duration HOLD_TIME = Duration.ofMillis(200);
 
   private final ZoneContext context;
   private final EventLoop loop;
@@ -126,7 +112,7 @@ final class Admission {
         new DelayedRejections(
             () -> countUnreleased() <= getMaxUnreleased() / 2 && fairQueue.isHalfEmpty());
     loop.scheduleRepeating(
-        TICK,
+        ZoneLimits.ADMISSION_TICK,
         () -> {
           expireHeld();
           splits.removeExpired();
@@ -151,7 +137,7 @@ final class Admission {
 
   private boolean updateShedding() {
     boolean isFull =
-        replies.size() - rejections.size() >= MAX_OPEN_REQUESTS
+        replies.size() - rejections.size() >= ZoneLimits.MAX_OPEN_REQUESTS
             || countUnreleased() >= getMaxUnreleased();
     if (isShedding != isFull) {
       isShedding = isFull;
@@ -198,7 +184,7 @@ final class Admission {
   }
 
   private long getMaxUnreleased() {
-    return limit.getMaxLength(MIN_UNRELEASED_LIMIT);
+    return limit.getMaxLength(ZoneLimits.MIN_UNRELEASED_LIMIT);
   }
 
   private void startRequest(Request request) {
@@ -330,7 +316,7 @@ final class Admission {
 
   private void shedRequest(Reply<?> reply) {
     context.metrics().shedCount++;
-    sheddingEndNanos = loop.nanoTime() + SHEDDING_NANOS;
+    sheddingEndNanos = loop.nanoTime() + ZoneLimits.SHEDDING_NANOS;
     rejections.reject(replies.track(reply));
   }
 
@@ -365,9 +351,10 @@ final class Admission {
         return true;
       }
       request.fail(OVERLOADED);
-    } else if (held.size() >= MAX_HELD_REQUESTS
+    } else if (held.size() >= ZoneLimits.MAX_HELD_REQUESTS
         || held.putIfAbsent(
-                terms.priorStateHash(), new Held(request, loop.nanoTime() + HOLD_TIME.toNanos()))
+                terms.priorStateHash(),
+                new Held(request, loop.nanoTime() + ZoneLimits.PREDECESSOR_TIMEOUT.toNanos()))
             != null) {
       request.failUnknownPriorState();
     }

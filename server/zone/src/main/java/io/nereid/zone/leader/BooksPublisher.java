@@ -6,14 +6,12 @@ import io.nereid.protocol.core.Int128;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.ZoneAccount;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ZoneState;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a leader submits its newest released books to the ledger. */
 final class BooksPublisher {
-  /** 48 zones then use 4.8% of the ledger's claims. */
-  private static final int LEDGER_BLOCKS_PER_CLAIM = 5;
-
   private final ZoneContext context;
   private final ZoneState state;
   private Claim.@Nullable Settlement lastSubmitted;
@@ -38,14 +36,15 @@ final class BooksPublisher {
     ZoneAccount account = head.getZone(context.getZone());
     boolean isAcknowledgementOverdue =
         acknowledgesCountdown(claim, account)
-            && head.getHeight() - account.unacknowledgedSince() > LEDGER_BLOCKS_PER_CLAIM;
+            && head.getHeight() - account.unacknowledgedSince()
+                > ZoneLimits.LEDGER_BLOCKS_PER_CLAIM;
     if (head.getHeight() == lastSubmittedAt) {
       return isAcknowledgementOverdue && !acknowledgesCountdown(lastSubmitted, account);
     }
     Int128 outflow = state.getUnsettledOutflow();
     return isAcknowledgementOverdue
-        || (head.getHeight() + context.getZone()) % LEDGER_BLOCKS_PER_CLAIM == 0
-        || head.getHeight() - account.booksIncludedAt() > LEDGER_BLOCKS_PER_CLAIM
+        || (head.getHeight() + context.getZone()) % ZoneLimits.LEDGER_BLOCKS_PER_CLAIM == 0
+        || head.getHeight() - account.booksIncludedAt() > ZoneLimits.LEDGER_BLOCKS_PER_CLAIM
         || outflow.add(outflow).isGreaterThan(account.bond())
         || owesWaitingZone(head, claim.books());
   }

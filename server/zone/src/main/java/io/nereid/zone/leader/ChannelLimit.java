@@ -4,6 +4,7 @@ import io.nereid.protocol.block.RefusalReason;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.PeerChannels.RecipientStatus;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
@@ -22,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * journal/channel-limit.md. Owned by the event loop.
  */
 final class ChannelLimit {
-  private static final int MAX_DEFERRED_REQUESTS = 8_192;
-
   private static final class Deferred {
     final Request request;
     boolean awaitsAnswer;
@@ -91,7 +90,7 @@ final class ChannelLimit {
       onReady.accept(request);
       return true;
     }
-    if (deferredCount >= MAX_DEFERRED_REQUESTS) {
+    if (deferredCount >= ZoneLimits.MAX_RECIPIENT_WAITERS) {
       return false;
     }
     deferRequest(request, needsAnswer ? link : null);

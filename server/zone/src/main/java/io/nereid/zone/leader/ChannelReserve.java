@@ -4,8 +4,8 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Channel;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,14 +16,6 @@ import java.util.Map;
  * All other senders have one share together. Owned by the event loop.
  */
 final class ChannelReserve {
-  static final int MAX_OPENINGS_PER_SENDER = 64;
-  static final int MIN_SHARED_OPENINGS = 16;
-
-  private static final Duration PERIOD = Duration.ofHours(1);
-
-  /** The senders without a deposit need 30 days to fill a reserve. */
-  private static final int PERIODS_PER_RESERVE = 720;
-
   private final long minAmount;
   private final int maxSharedOpenings;
   private final Map<Hash, Integer> countBySender = new HashMap<>();
@@ -33,11 +25,13 @@ final class ChannelReserve {
     minAmount = context.genesis().minimumWithdrawal();
     maxSharedOpenings =
         Math.max(
-            MIN_SHARED_OPENINGS,
-            context.options().getReserveSize() / PERIODS_PER_RESERVE / context.getZoneCount());
+            ZoneLimits.MIN_SHARED_OPENINGS,
+            context.options().getReserveSize()
+                / ZoneLimits.PERIODS_PER_RESERVE
+                / context.getZoneCount());
     sharedCountByZone = new int[context.getZoneCount()];
     loop.scheduleRepeating(
-        PERIOD,
+        ZoneLimits.CHANNEL_RESERVE_PERIOD,
         () -> {
           countBySender.clear();
           Arrays.fill(sharedCountByZone, 0);
@@ -50,7 +44,7 @@ final class ChannelReserve {
     boolean hasDeposit = sender.totals().depositTotal().signum() > 0;
     if (terms.amount() < minAmount
         || Int128.of(terms.amount()).isGreaterThan(sender.computeTitle())
-        || countBySender.getOrDefault(sender.key().value(), 0) >= MAX_OPENINGS_PER_SENDER
+        || countBySender.getOrDefault(sender.key().value(), 0) >= ZoneLimits.MAX_OPENINGS_PER_SENDER
         || (!hasDeposit && sharedCountByZone[zone] >= maxSharedOpenings)) {
       return false;
     }

@@ -1,15 +1,14 @@
 package io.nereid.zone.leader;
 
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 
 /**
  * The one rule by which a zone sheds load: a queue may hold the work that completes in {@link
- * #DURATION}. That bounds the wait whatever the capacity is. See journal/admission.md.
+ * ZoneLimits#MAX_QUEUE_DELAY}. That bounds the wait whatever the capacity is. See
+ * journal/admission.md.
  */
 final class DelayLimit {
-  static final Duration DURATION = Duration.ofMillis(500);
-
-  private static final double DURATION_NANOS = (double) DURATION.toNanos();
+  private static final double DURATION_NANOS = (double) ZoneLimits.MAX_QUEUE_DELAY.toNanos();
 
   /** The completions, each decayed by its age at the last one. A stall leaves it unchanged. */
   private double recentCount;

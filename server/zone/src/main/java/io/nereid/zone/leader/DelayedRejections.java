@@ -1,6 +1,7 @@
 package io.nereid.zone.leader;
 
 import io.nereid.peer.api.Reply;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -12,11 +13,6 @@ import java.util.function.BooleanSupplier;
  * event loop.
  */
 final class DelayedRejections {
-  private static final int MAX_TICK_COUNT = 10;
-
-  /** Bounds the requests that wait here. Any further one is answered at once. */
-  private static final int MAX_WAITING_COUNT = 65_536;
-
   private final BooleanSupplier canAcceptRetries;
   private List<Reply<?>> waiting = new ArrayList<>();
   private int tickCount;
@@ -25,9 +21,9 @@ final class DelayedRejections {
     this.canAcceptRetries = canAcceptRetries;
   }
 
-  /** Fails {@code reply} within {@value #MAX_TICK_COUNT} ticks. */
+  /** Fails {@code reply} within {@value ZoneLimits#MAX_REJECTION_TICKS} ticks. */
   void reject(Reply<?> reply) {
-    if (waiting.size() >= MAX_WAITING_COUNT) {
+    if (waiting.size() >= ZoneLimits.MAX_DELAYED_REJECTIONS) {
       reply.fail(Admission.OVERLOADED);
     } else {
       waiting.add(reply);
@@ -39,7 +35,8 @@ final class DelayedRejections {
   }
 
   void tick() {
-    if (waiting.isEmpty() || (++tickCount < MAX_TICK_COUNT && !canAcceptRetries.getAsBoolean())) {
+    if (waiting.isEmpty()
+        || (++tickCount < ZoneLimits.MAX_REJECTION_TICKS && !canAcceptRetries.getAsBoolean())) {
       return;
     }
     List<Reply<?>> due = waiting;

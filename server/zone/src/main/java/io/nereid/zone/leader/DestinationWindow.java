@@ -1,5 +1,6 @@
 package io.nereid.zone.leader;
 
+import io.nereid.zone.ZoneLimits;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -31,7 +32,7 @@ final class DestinationWindow {
   private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Each sender's share adds to the latency too. The rest of it still lets the window grow. */
-  private static final int OVERLOAD_DEDUCTION = FairQueue.RECIPIENT_SHARE * 3 / 4;
+  private static final int OVERLOAD_DEDUCTION = ZoneLimits.RECIPIENT_SHARE * 3 / 4;
 
   private final DelayLimit limit;
 
@@ -42,7 +43,7 @@ final class DestinationWindow {
   private long intervalStartNanos;
   private long latencySumNanos;
   private int finalCount;
-  private long targetNanos = DelayLimit.DURATION.toNanos();
+  private long targetNanos = ZoneLimits.MAX_QUEUE_DELAY.toNanos();
   private long congestionEndNanos;
 
   // The first and the last of the waits that were less than RECOVERY_NANOS apart.

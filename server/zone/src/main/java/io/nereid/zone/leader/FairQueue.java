@@ -3,6 +3,7 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,12 +25,6 @@ import org.jspecify.annotations.Nullable;
  * the recipients take turns. Nothing that has entered is shed. Owned by the event loop.
  */
 final class FairQueue {
-  /** From 48 zones, one merchant gets 5,000 payments a second even at a latency of 300 ms. */
-  static final int RECIPIENT_SHARE = 32;
-
-  static final int MIN_WAITING_LIMIT = 256;
-  static final int MIN_LINK_LIMIT = 1_024;
-
   /** What the queue needs to know about the way to a zone. */
   interface Route {
     /** The route to this zone itself. */
@@ -146,7 +141,7 @@ final class FairQueue {
       return destination.waitingCount < getMaxWaitingCount(destination);
     }
     return destination.route.countBacklog()
-            < destination.window.getLimit().getMaxLength(MIN_LINK_LIMIT)
+            < destination.window.getLimit().getMaxLength(ZoneLimits.MIN_LINK_LIMIT)
         || destination.route.isDown();
   }
 
@@ -224,8 +219,8 @@ final class FairQueue {
    */
   private boolean mayStart(Recipient recipient) {
     Destination destination = recipient.destination;
-    return recipient.inFlightCount < RECIPIENT_SHARE
-        || destination.excessCount - (destination.sharedCount - RECIPIENT_SHARE)
+    return recipient.inFlightCount < ZoneLimits.RECIPIENT_SHARE
+        || destination.excessCount - (destination.sharedCount - ZoneLimits.RECIPIENT_SHARE)
             < destination.window.getSize(loop.nanoTime(), loop.currentTimeMillis())
         || destination.route.isDown();
   }
@@ -302,7 +297,7 @@ final class FairQueue {
   private static void addInFlight(Recipient recipient, int difference) {
     int priorCount = recipient.inFlightCount;
     recipient.inFlightCount += difference;
-    if (Math.max(priorCount, recipient.inFlightCount) > RECIPIENT_SHARE) {
+    if (Math.max(priorCount, recipient.inFlightCount) > ZoneLimits.RECIPIENT_SHARE) {
       recipient.destination.excessCount += difference;
     } else {
       recipient.destination.sharedCount += difference;
@@ -310,7 +305,7 @@ final class FairQueue {
   }
 
   private static long getMaxWaitingCount(Destination destination) {
-    return destination.window.getLimit().getMaxLength(MIN_WAITING_LIMIT);
+    return destination.window.getLimit().getMaxLength(ZoneLimits.MIN_WAITING_LIMIT);
   }
 
   private @Nullable Destination findDestination(Transfer terms) {

@@ -17,6 +17,7 @@ import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.PolicyOrder;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.GrantOrder;
 import io.nereid.zone.state.OrderDecision;
@@ -38,11 +39,6 @@ import org.jspecify.annotations.Nullable;
  * rejection goes through the log, so that no deposed leader decides one. Owned by the event loop.
  */
 public final class GrantOrders {
-  private static final int MAX_QUEUE_LENGTH = 1_024;
-
-  /** From each queue. An order has less than 1 KiB. */
-  private static final int MAX_PER_ROUND = 64;
-
   /** {@code reply} gets the inclusion of the order's entry. */
   private record Request(GrantOrder order, Reply<Inclusion> reply) {}
 
@@ -122,7 +118,7 @@ public final class GrantOrders {
   }
 
   void startRound(RoundVerifier verifier) {
-    while (!others.isEmpty() && roundChecks.size() < MAX_PER_ROUND) {
+    while (!others.isEmpty() && roundChecks.size() < ZoneLimits.MAX_ORDERS_PER_ROUND) {
       Request request = others.remove();
       roundChecks.put(request, verifier.addCheck(1, request.order::addTo));
     }
@@ -134,7 +130,7 @@ public final class GrantOrders {
       return List.of();
     }
     List<Request> accepted = new ArrayList<>();
-    while (!urgent.isEmpty() && accepted.size() < 2 * MAX_PER_ROUND) {
+    while (!urgent.isEmpty() && accepted.size() < 2 * ZoneLimits.MAX_ORDERS_PER_ROUND) {
       accepted.add(urgent.pollFirstEntry().getValue());
     }
     roundChecks.forEach(
@@ -144,7 +140,7 @@ public final class GrantOrders {
           }
         });
     roundChecks.clear();
-    while (!checkedDevices.isEmpty() && accepted.size() < 3 * MAX_PER_ROUND) {
+    while (!checkedDevices.isEmpty() && accepted.size() < 3 * ZoneLimits.MAX_ORDERS_PER_ROUND) {
       Request request = checkedDevices.remove();
       Revocation.Terms key = toKeyTerms(((GrantOrder.Register) request.order).grants().terms());
       if (isRevokedSinceLookup(key, accepted)) {
@@ -197,11 +193,11 @@ public final class GrantOrders {
                   + ", expected 4 or more",
               1_000));
     } else if (order.isUrgent(state)
-        && urgent.size() < MAX_QUEUE_LENGTH
+        && urgent.size() < ZoneLimits.MAX_QUEUED_ORDERS
         && !urgent.containsKey(order.getTerms())) {
       urgent.put(order.getTerms(), new Request(order, replies.track(reply)));
       onInput.run();
-    } else if (others.size() >= MAX_QUEUE_LENGTH) {
+    } else if (others.size() >= ZoneLimits.MAX_QUEUED_ORDERS) {
       failOverloaded(reply);
     } else {
       others.add(new Request(order, replies.track(reply)));
@@ -237,7 +233,7 @@ public final class GrantOrders {
 
   /** A revoked key may be on a stolen device, and can never read the channel again. */
   private void checkDeviceKey(Request request, Grant.Terms terms) {
-    if (keyLookupCount + checkedDevices.size() >= MAX_QUEUE_LENGTH) {
+    if (keyLookupCount + checkedDevices.size() >= ZoneLimits.MAX_QUEUED_ORDERS) {
       failOverloaded(request.reply);
       return;
     }
@@ -274,7 +270,7 @@ public final class GrantOrders {
   /** Such a channel may have delegates already. */
   private boolean admitUnopenedRevocation(Request request) {
     long time = context.env().loop().currentTimeMillis();
-    if (Math.abs(time - lastUnopenedTime) < RevocationQueue.UNOPENED_INTERVAL_MILLIS) {
+    if (Math.abs(time - lastUnopenedTime) < ZoneLimits.UNOPENED_REVOCATION_INTERVAL_MILLIS) {
       failOverloaded(request.reply);
       return false;
     }

@@ -6,9 +6,9 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.config.ZoneMove;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.LinkUpdate.PeerUpdate;
 import io.nereid.zone.leader.LinkUpdate.ZoneUpdate;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupLinks {
   private static final Logger LOG = LoggerFactory.getLogger(GroupLinks.class);
-  private static final Duration TICK = Duration.ofMillis(100);
 
   private final ZoneContext context;
   private final EventLoop loop;
@@ -47,7 +46,7 @@ final class GroupLinks {
     session = loop.getRandom().nextLong(Long.MAX_VALUE);
     topology = context.getNewestTopology();
     assignZones();
-    loop.scheduleRepeating(TICK, this::tick);
+    loop.scheduleRepeating(ZoneLimits.LINK_TICK, this::tick);
   }
 
   /** A moving zone stays with its group until the other one serves it. */
@@ -236,7 +235,8 @@ final class GroupLinks {
     PeerZone moving = move == null ? null : peerZones.get(move.zone());
     // Updates hold only changes, so the one that showed the zone in its new group may be past.
     if (moving != null
-        && (!moving.isServing() || nowNanos - moving.getHeardNanos() > PeerGroup.SILENT_NANOS)) {
+        && (!moving.isServing()
+            || nowNanos - moving.getHeardNanos() > ZoneLimits.LINK_SILENCE_NANOS)) {
       topology.listServingGroups(moving.getZone()).forEach(it -> getGroup(it).requestComplete());
     }
   }

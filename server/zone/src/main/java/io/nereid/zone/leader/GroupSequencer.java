@@ -3,6 +3,7 @@ package io.nereid.zone.leader;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.Inbox;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ZoneBatch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,11 +28,7 @@ final class GroupSequencer {
     CLOSED
   }
 
-  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final int SMOOTHING_DIVISOR = 16;
-  private static final int MAX_UNCOMMITTED_ROUNDS = 4;
-  private static final int MAX_UNCOMMITTED_CONFIRMATIONS = 256;
 
   private final EventLoop loop;
   private final BatchLog log;
@@ -54,7 +51,7 @@ final class GroupSequencer {
     this.log = log;
     verifier = new RoundVerifier(loop);
     nextStartNanos = loop.nanoTime();
-    loop.scheduleRepeating(Sequencer.CONFIRMATION_DELAY, () -> zones.forEach(this::wake));
+    loop.scheduleRepeating(ZoneLimits.CONFIRMATION_DELAY, () -> zones.forEach(this::wake));
   }
 
   void stop() {
@@ -78,7 +75,7 @@ final class GroupSequencer {
    * wait for room, because a recovering watchtower needs it before any block can be released.
    */
   void confirmLeadership(Runnable callback) {
-    if (uncommittedConfirmationCount < MAX_UNCOMMITTED_CONFIRMATIONS) {
+    if (uncommittedConfirmationCount < ZoneLimits.MAX_UNCOMMITTED_CONFIRMATIONS) {
       uncommittedConfirmationCount++;
       log.propose(
           List.of(),
@@ -94,7 +91,7 @@ final class GroupSequencer {
    */
   void wake(Sequencer zone) {
     if (isCollectionScheduled
-        || uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS
+        || uncommittedRoundCount >= ZoneLimits.MAX_UNCOMMITTED_ROUNDS
         || !needsCollection(zone)) {
       return;
     }
@@ -110,7 +107,7 @@ final class GroupSequencer {
 
   private void collectInputs() {
     isCollectionScheduled = false;
-    if (uncommittedRoundCount >= MAX_UNCOMMITTED_ROUNDS) {
+    if (uncommittedRoundCount >= ZoneLimits.MAX_UNCOMMITTED_ROUNDS) {
       return;
     }
     long delayNanos = nextStartNanos - loop.nanoTime();
@@ -142,7 +139,10 @@ final class GroupSequencer {
     calls.resume();
     nextStartNanos =
         loop.nanoTime()
-            + Math.clamp(meanCommitNanos * 3 / 2, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+            + Math.clamp(
+                meanCommitNanos * 3 / 2,
+                ZoneLimits.MIN_ROUND_INTERVAL_NANOS,
+                ZoneLimits.MAX_ROUND_INTERVAL_NANOS);
     List<Sequencer> readyZones = zones.stream().filter(Sequencer::isReady).toList();
     readyZones.forEach(zone -> zone.closeRound(verifier));
     verifier.verify(() -> proposeRound(readyZones));

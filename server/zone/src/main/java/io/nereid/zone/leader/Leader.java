@@ -13,6 +13,7 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Block;
 import io.nereid.zone.state.Decision;
 import io.nereid.zone.state.StateSnapshot;
@@ -34,10 +35,6 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Leader {
-  private static final Duration MAX_PENDING_AGE = Duration.ofSeconds(20);
-  private static final Duration MAX_LINK_SILENCE = Duration.ofSeconds(10);
-  private static final Duration MAX_UNRELEASED_AGE = Duration.ofSeconds(10);
-
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final ZoneStateMachine machine;
@@ -248,32 +245,32 @@ public final class Leader {
 
   /** Describes the transfers that have been pending for too long, or returns null. */
   public @Nullable String findOverdueTransfers() {
-    List<Integer> peers = links.listOverdueLinks(Link::getPendingAge, MAX_PENDING_AGE);
+    List<Integer> peers = links.listOverdueLinks(Link::getPendingAge, ZoneLimits.MAX_PENDING_AGE);
     return peers.isEmpty()
         ? null
         : "transfers to the zones "
             + peers
             + " have been pending for over "
-            + MAX_PENDING_AGE.toSeconds()
+            + ZoneLimits.MAX_PENDING_AGE.toSeconds()
             + " s";
   }
 
   /** Describes the links that have been down for too long, or returns null. */
   public @Nullable String findSilentLinks() {
-    List<Integer> peers = links.listOverdueLinks(Link::getSilence, MAX_LINK_SILENCE);
+    List<Integer> peers = links.listOverdueLinks(Link::getSilence, ZoneLimits.MAX_LINK_SILENCE);
     return peers.isEmpty()
         ? null
         : "the zones "
             + peers
             + " have been silent for over "
-            + MAX_LINK_SILENCE.toSeconds()
+            + ZoneLimits.MAX_LINK_SILENCE.toSeconds()
             + " s";
   }
 
   /** Describes a block that two watchtowers have not stored in time, or returns null. */
   public @Nullable String findStalledRelease() {
     Duration age = releases.getOldestAge();
-    return age.compareTo(MAX_UNRELEASED_AGE) <= 0
+    return age.compareTo(ZoneLimits.MAX_UNRELEASED_AGE) <= 0
         ? null
         : "block "
             + (getReleasedHeight() + 1)

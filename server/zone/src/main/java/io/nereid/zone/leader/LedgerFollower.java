@@ -8,6 +8,7 @@ import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.protocol.ledger.ZoneAccount;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ZoneStateMachine;
 import java.util.ArrayList;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a leader the ledger's keys, the newest epoch, and the events that it has not consumed. */
 final class LedgerFollower {
-  /** Keeps a batch well below the log's command limit. One ledger block is always taken whole. */
-  private static final int MAX_EVENTS_PER_UPDATE = 2_000;
-
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final Runnable onInput;
@@ -179,7 +177,7 @@ final class LedgerFollower {
           .filter(event -> event.zone() == context.getZone())
           .forEach(events::add);
       fetchedHeight = block.head().getHeight();
-      if (events.size() >= MAX_EVENTS_PER_UPDATE) {
+      if (events.size() >= ZoneLimits.MAX_EVENTS_PER_UPDATE) {
         break;
       }
     }

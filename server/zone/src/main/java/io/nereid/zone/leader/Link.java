@@ -7,6 +7,7 @@ import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ZoneState;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,12 +20,6 @@ import org.slf4j.LoggerFactory;
 /** A leader's exchange with one peer zone. Owned by the event loop. */
 final class Link implements FairQueue.Route {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
-
-  /** Longer than an election, so that a failover delays payments without refusing any. */
-  private static final long DOWN_NANOS = Duration.ofMillis(2_500).toNanos();
-
-  /** An overloaded peer still credits something within this time, and a stalled one does not. */
-  private static final long STALLED_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** Receives the peer's countersignatures in link order, each once unless the link rewinds. */
   interface CreditListener {
@@ -121,7 +116,8 @@ final class Link implements FairQueue.Route {
 
   @Override
   public boolean isLagging() {
-    return getPendingNanos(loop.nanoTime()) > DelayLimit.DURATION.toNanos() && isResponsive();
+    return getPendingNanos(loop.nanoTime()) > ZoneLimits.MAX_QUEUE_DELAY.toNanos()
+        && isResponsive();
   }
 
   @Override
@@ -131,7 +127,7 @@ final class Link implements FairQueue.Route {
 
   /** A silent peer's election says nothing about its capacity. */
   private boolean isResponsive() {
-    return getSilenceNanos(loop.nanoTime()) < DelayLimit.DURATION.toNanos();
+    return getSilenceNanos(loop.nanoTime()) < ZoneLimits.MAX_QUEUE_DELAY.toNanos();
   }
 
   /** Returns how long a peer that is not sealed has been silent. */
@@ -157,14 +153,15 @@ final class Link implements FairQueue.Route {
 
   boolean isDown(long nowNanos) {
     return !isRegistered()
-        || getSilenceNanos(nowNanos) > DOWN_NANOS
+        || getSilenceNanos(nowNanos) > ZoneLimits.LINK_DOWN_NANOS
         || isStalled(nowNanos)
         || ledger.isSealed(peer);
   }
 
   /** A peer that cannot release its blocks keeps sending heartbeats. */
   private boolean isStalled(long nowNanos) {
-    return nowNanos - lastCreditNanos > STALLED_NANOS && getPendingNanos(nowNanos) > STALLED_NANOS;
+    return nowNanos - lastCreditNanos > ZoneLimits.LINK_STALLED_NANOS
+        && getPendingNanos(nowNanos) > ZoneLimits.LINK_STALLED_NANOS;
   }
 
   /**
@@ -218,8 +215,8 @@ final class Link implements FairQueue.Route {
     }
     // A sealed peer may still send heartbeats, but it never announces the last blocks that its
     // watchtowers hold.
-    if ((getSilenceNanos(nowNanos) > PeerGroup.SILENT_NANOS || ledger.isSealed(peer))
-        && nowNanos - lastPollNanos >= PeerGroup.SILENT_NANOS) {
+    if ((getSilenceNanos(nowNanos) > ZoneLimits.LINK_SILENCE_NANOS || ledger.isSealed(peer))
+        && nowNanos - lastPollNanos >= ZoneLimits.LINK_SILENCE_NANOS) {
       lastPollNanos = nowNanos;
       debits.pull();
       if (credits.getNextSequence() <= state.getLink(peer).sentCount()) {

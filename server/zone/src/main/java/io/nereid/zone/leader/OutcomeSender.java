@@ -10,8 +10,8 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Decision;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,12 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the requests that a batch decided, each as soon as its evidence may be released. */
 final class OutcomeSender implements Link.CreditListener {
-  /** A debit that has no countersignature this long after its commit is answered as pending. */
-  private static final Duration FINALITY_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Bounds the late payments whose debit is kept for a receipt. The others are only timed. */
-  private static final int MAX_LATE_DEBITS = 16_384;
-
   /** A payment that was answered as pending. */
   private record LatePayment(long linkSequence, long arrivalNanos, @Nullable DebitEvidence debit) {}
 
@@ -74,7 +68,7 @@ final class OutcomeSender implements Link.CreditListener {
       latePayments.add(new ArrayDeque<>());
     }
     loop.scheduleRepeating(
-        FINALITY_TIMEOUT.dividedBy(8), () -> waiters.forEach(this::expireWaiters));
+        ZoneLimits.FINALITY_TIMEOUT.dividedBy(8), () -> waiters.forEach(this::expireWaiters));
   }
 
   /** Handles {@code decision}; {@code block} is the batch's last, if it has one. */
@@ -176,11 +170,11 @@ final class OutcomeSender implements Link.CreditListener {
 
   private void expireWaiters(Deque<Waiter> queue) {
     while (!queue.isEmpty()
-        && loop.nanoTime() - queue.getFirst().commitNanos > FINALITY_TIMEOUT.toNanos()
+        && loop.nanoTime() - queue.getFirst().commitNanos > ZoneLimits.FINALITY_TIMEOUT.toNanos()
         && queue.getFirst().block.getHeader().height() <= releases.getReleasedHeight()) {
       Waiter waiter = queue.remove();
       DebitEvidence debit = waiter.getDebit();
-      boolean keepsDebit = lateDebitCount < MAX_LATE_DEBITS;
+      boolean keepsDebit = lateDebitCount < ZoneLimits.MAX_LATE_DEBITS;
       lateDebitCount += keepsDebit ? 1 : 0;
       latePayments
           .get(debit.terms().recipient().zone())

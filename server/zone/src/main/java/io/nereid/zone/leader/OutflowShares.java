@@ -5,10 +5,10 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Int128;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.NetDebitReserve;
 import io.nereid.zone.state.ZoneState;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -30,25 +30,6 @@ import java.util.function.Supplier;
  * transfers that it cannot fund make nobody else wait. Owned by the event loop.
  */
 final class OutflowShares {
-
-  /** One channel may use this fraction of the reserve. */
-  private static final int SHARE_DIVISOR = 64;
-
-  /** A netting takes about two ledger blocks, so loans delay under 1% of the payments. */
-  private static final Duration MIN_LOAN_INTERVAL = Duration.ofMinutes(10);
-
-  /** Bounds the wait while the ledger is unreachable. */
-  private static final Duration MAX_LOAN_DURATION = Duration.ofSeconds(10);
-
-  private static final Duration MAX_UNDECIDED_TIME = Duration.ofSeconds(2);
-  private static final Duration LOAN_CHECK_INTERVAL = Duration.ofMillis(20);
-  private static final int MAX_DEFERRED_REQUESTS = 8_192;
-
-  /**
-   * One wait for a transfer's predecessors, and one for their copies that were proposed meanwhile.
-   */
-  private static final int MAX_FUNDS_WAIT_COUNT = 2;
-
   private enum Verdict {
     BELOW_RESERVE,
     WITHIN_SHARE,
@@ -116,7 +97,7 @@ final class OutflowShares {
     }
     if (isReserveLent) {
       Request displaced =
-          deferred.size() < MAX_DEFERRED_REQUESTS
+          deferred.size() < ZoneLimits.MAX_OUTFLOW_WAITERS
               ? deferred.put(request.submission.transfer().id(), request)
               : request;
       if (displaced != null) {
@@ -135,9 +116,9 @@ final class OutflowShares {
       return false;
     }
     request.fundsWaitCount += awaitsFunds ? 1 : 0;
-    if (waiters.size() < MAX_DEFERRED_REQUESTS
-        && request.fundsWaitCount <= MAX_FUNDS_WAIT_COUNT
-        && loop.nanoTime() - request.arrivalNanos < MAX_UNDECIDED_TIME.toNanos()) {
+    if (waiters.size() < ZoneLimits.MAX_OUTFLOW_WAITERS
+        && request.fundsWaitCount <= ZoneLimits.MAX_FUNDS_WAIT_COUNT
+        && loop.nanoTime() - request.arrivalNanos < ZoneLimits.MAX_UNDECIDED_TIME.toNanos()) {
       waiters.add(new Waiter(request, proposalCount));
     } else {
       request.fail(Admission.OVERLOADED);
@@ -203,7 +184,9 @@ final class OutflowShares {
     Transfer terms = request.terms();
     Int128 cap = netDebitCap.get();
     Int128 reserveStart = NetDebitReserve.computeStart(cap);
-    long share = Math.max(1, cap.subtract(reserveStart).toLongSaturated() / SHARE_DIVISOR);
+    long share =
+        Math.max(
+            1, cap.subtract(reserveStart).toLongSaturated() / ZoneLimits.OUTFLOW_SHARE_DIVISOR);
     Int128 outflow = state.getUnsettledOutflow();
     if (!usedShares.isEmpty() && reserveStart.isGreaterThan(outflow.add(share))) {
       usedShares.clear();
@@ -236,7 +219,7 @@ final class OutflowShares {
     }
     if (NetDebitReserve.needsLoan(terms, cap)
         && !outflow.add(amount).isGreaterThan(cap)
-        && batchTime - state.getLastLoanTime() >= MIN_LOAN_INTERVAL.toMillis()) {
+        && batchTime - state.getLastLoanTime() >= ZoneLimits.MIN_LOAN_INTERVAL.toMillis()) {
       return Verdict.LOAN;
     }
     return outflow.add(amount).isGreaterThan(reserveStart) && amount.isGreaterThan(freeShare)
@@ -257,9 +240,9 @@ final class OutflowShares {
   private void checkLoan(Request loan) {
     isReserveLent =
         (proposals.containsKey(loan) || isReserveInUse())
-            && loop.nanoTime() - loanStartTime < MAX_LOAN_DURATION.toNanos();
+            && loop.nanoTime() - loanStartTime < ZoneLimits.MAX_LOAN_DURATION.toNanos();
     if (isReserveLent) {
-      loop.schedule(LOAN_CHECK_INTERVAL, () -> checkLoan(loan));
+      loop.schedule(ZoneLimits.LOAN_CHECK_INTERVAL, () -> checkLoan(loan));
     }
     while (!isReserveLent && !deferred.isEmpty()) {
       onReady.accept(deferred.pollFirstEntry().getValue());

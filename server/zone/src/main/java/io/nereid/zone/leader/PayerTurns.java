@@ -3,6 +3,7 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.core.Address;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,7 +73,7 @@ final class PayerTurns {
       turn.timer.cancel();
       turn.deferred.forEach(onReady);
       turn.deferred.clear();
-      loop.schedule(SequenceReservations.MIN_TURN_GAP, () -> startTurnIfDue(channel, turn));
+      loop.schedule(ZoneLimits.MIN_TURN_GAP, () -> startTurnIfDue(channel, turn));
     }
   }
 
@@ -80,7 +81,7 @@ final class PayerTurns {
     if (turn.isDue) {
       turn.isDue = false;
       turn.isActive = true;
-      turn.timer = loop.schedule(SequenceReservations.MAX_TURN_DURATION, () -> endTurn(channel));
+      turn.timer = loop.schedule(ZoneLimits.MAX_TURN_DURATION, () -> endTurn(channel));
     } else {
       turnsByChannel.remove(channel);
     }

@@ -3,8 +3,8 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ZoneState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,8 +16,6 @@ import java.util.function.Consumer;
  * otherwise whether its recipient has one. See journal/channel-limit.md. Owned by the event loop.
  */
 final class PeerChannels {
-  private static final long RETRANSMISSION_NANOS = Duration.ofMillis(200).toNanos();
-
   /** What the recipient's zone has said about a transfer's recipient. */
   enum RecipientStatus {
     UNKNOWN,
@@ -131,7 +129,7 @@ final class PeerChannels {
     long now = loop.nanoTime();
     queries.forEach(
         (key, query) -> {
-          if (now - query.sentNanos >= RETRANSMISSION_NANOS) {
+          if (now - query.sentNanos >= ZoneLimits.RECIPIENT_QUERY_RETRY_NANOS) {
             enqueueQuery(new PublicKey(key), query);
           }
         });

@@ -4,9 +4,9 @@ import io.nereid.protocol.ledger.SignedLedgerHeader;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.LinkUpdate.PeerUpdate;
 import io.nereid.zone.leader.LinkUpdate.ZoneUpdate;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +17,6 @@ import org.jspecify.annotations.Nullable;
  * Owned by the event loop.
  */
 final class PeerGroup {
-  /** After this silence the peer's leader may have changed or died. */
-  static final long SILENT_NANOS = Duration.ofMillis(600).toNanos();
-
-  private static final long HEARTBEAT_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** Tells the peer's followers who leads, and connects them, so that a failover needs no dial. */
-  private static final long BROADCAST_NANOS = Duration.ofSeconds(5).toNanos();
-
-  /** With one more block, an update stays far below {@link Network#MAX_MESSAGE_BYTES}. */
-  private static final long MAX_UPDATE_BYTES = 1 << 20;
-
   private static final int ITEM_BYTES = 64;
 
   private final EventLoop loop;
@@ -64,7 +53,8 @@ final class PeerGroup {
     leader = isOwnGroup ? network.getLocalNode() : context.peerLeaders().get(firstZone);
     lastSentNanos = loop.nanoTime();
     lastBroadcastNanos =
-        lastSentNanos - BROADCAST_NANOS * 3 / 4 * firstZone / context.getZoneCount();
+        lastSentNanos
+            - ZoneLimits.LINK_BROADCAST_NANOS * 3 / 4 * firstZone / context.getZoneCount();
   }
 
   int getFirstZone() {
@@ -130,16 +120,18 @@ final class PeerGroup {
     // The peer's leader may have changed together with this group's, and then knows no better.
     if (!isOwnGroup
         && leader != null
-        && (hasHeardLeader ? nowNanos - lastHeardNanos > SILENT_NANOS : sentSequence > 0)) {
+        && (hasHeardLeader
+            ? nowNanos - lastHeardNanos > ZoneLimits.LINK_SILENCE_NANOS
+            : sentSequence > 0)) {
       leader = null;
       scheduleUpdate();
     }
-    if (!isOwnGroup && nowNanos - lastBroadcastNanos >= BROADCAST_NANOS) {
+    if (!isOwnGroup && nowNanos - lastBroadcastNanos >= ZoneLimits.LINK_BROADCAST_NANOS) {
       lastBroadcastNanos = nowNanos;
       isBroadcastDue = true;
       scheduleUpdate();
     }
-    if (nowNanos - lastSentNanos >= HEARTBEAT_NANOS) {
+    if (nowNanos - lastSentNanos >= ZoneLimits.LINK_HEARTBEAT_NANOS) {
       scheduleUpdate();
     }
   }
@@ -152,7 +144,7 @@ final class PeerGroup {
     int start = 0;
     long byteCount = 0;
     for (int end = 0; end < unsent.size(); end++) {
-      if (byteCount > MAX_UPDATE_BYTES) {
+      if (byteCount > ZoneLimits.MAX_LINK_UPDATE_BYTES) {
         send(unsent.subList(start, end), false, epochHeader);
         start = end;
         byteCount = 0;

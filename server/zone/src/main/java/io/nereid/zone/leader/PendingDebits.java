@@ -7,7 +7,7 @@ import io.nereid.peer.watchtower.ReadPriority;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.runtime.ScopedLoop;
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -16,12 +16,6 @@ import java.util.function.Consumer;
  * time, and otherwise from the recipient zone's watchtowers. Owned by the event loop.
  */
 final class PendingDebits {
-  /** How long a read waits for a countersignature over a link that is up. */
-  private static final Duration LINK_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final Duration MIN_POLL_DELAY = Duration.ofMillis(5);
-  private static final Duration MAX_POLL_DELAY = Duration.ofMillis(100);
-
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final Links links;
@@ -47,8 +41,9 @@ final class PendingDebits {
                 resolver.resolvePage(new StatePage(states, page.headSequence()), priority, reply));
     awaitLinks(
         page,
-        loop.nanoTime() + LINK_TIMEOUT.toNanos(),
-        new Backoff(loop.getRandom(), MIN_POLL_DELAY, MAX_POLL_DELAY),
+        loop.nanoTime() + ZoneLimits.CREDIT_READ_TIMEOUT.toNanos(),
+        new Backoff(
+            loop.getRandom(), ZoneLimits.MIN_CREDIT_POLL_DELAY, ZoneLimits.MAX_CREDIT_POLL_DELAY),
         () -> context.clients().completeRecords(context.getZone(), page.states(), onCompleted));
   }
 

@@ -2,6 +2,7 @@ package io.nereid.zone.leader;
 
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.core.Hash;
+import io.nereid.zone.ZoneLimits;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,11 +14,6 @@ import java.util.PriorityQueue;
  * signed verdict. Owned by the event loop.
  */
 final class RefusalShares {
-  /** A quarter of the table, which leaves room for the refusals of earlier leaders. */
-  static final int MAX_UNSHARED_COUNT = 25_000;
-
-  private static final int MAX_COUNT_PER_CHANNEL = 4;
-
   private record Refusal(Hash sender, long expiresAt) {}
 
   private final Map<Hash, Integer> countBySender = new HashMap<>();
@@ -38,8 +34,9 @@ final class RefusalShares {
   }
 
   boolean isShareUsed(SignedTransfer transfer) {
-    return byExpiry.size() >= MAX_UNSHARED_COUNT
-        && countBySender.getOrDefault(getShareKey(transfer), 0) >= MAX_COUNT_PER_CHANNEL;
+    return byExpiry.size() >= ZoneLimits.MAX_UNSHARED_REFUSALS
+        && countBySender.getOrDefault(getShareKey(transfer), 0)
+            >= ZoneLimits.MAX_REFUSALS_PER_CHANNEL;
   }
 
   /** A payee has a share of its own, so that it and its payer cannot use up each other's. */

@@ -11,7 +11,7 @@ import io.nereid.runtime.disk.CorruptDataException;
 import io.nereid.runtime.disk.FileIdentity;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -28,7 +28,6 @@ public final class RegistryStore {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryStore.class);
   private static final Topic<Message> TOPIC = Topic.of(52, Message.class);
   private static final Codec<StoredHead> CODEC = Codec.of(StoredHead.class).withVersion(1);
-  private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
   /** Between the replicas of one group. */
   sealed interface Message {}
@@ -76,10 +75,11 @@ public final class RegistryStore {
       LOG.warn("Ignored the corrupt key-registry file: {}", e.getMessage());
     }
     sharedHead = head;
-    ledgerTimeoutNanos = POLL_PERIOD.plusMillis(2L * genesis.blockIntervalMillis()).toNanos();
+    ledgerTimeoutNanos =
+        ZoneLimits.REGISTRY_POLL_PERIOD.plusMillis(2L * genesis.blockIntervalMillis()).toNanos();
     env.network().subscribe(TOPIC, this::onMessage);
     lastLedgerHeadNanos = env.loop().nanoTime() - ledgerTimeoutNanos;
-    env.loop().scheduleRepeating(POLL_PERIOD, this::pollPeers);
+    env.loop().scheduleRepeating(ZoneLimits.REGISTRY_POLL_PERIOD, this::pollPeers);
   }
 
   /** Returns the newest known head, which may come from the file alone. */

@@ -5,6 +5,7 @@ import io.nereid.protocol.block.Books;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Block;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -19,9 +20,6 @@ import java.util.function.LongConsumer;
  * block's effects until two of them have synced it. Owned by the event loop.
  */
 final class ReleaseQueue {
-  /** Bounds the blocks that every replica keeps while the watchtowers are unreachable. */
-  private static final int MAX_UNRELEASED_BLOCKS = 16;
-
   /** Receives each block once it is released, in order. */
   interface Listener {
     void onReleased(ProvenBlock block, Books books);
@@ -76,7 +74,7 @@ final class ReleaseQueue {
   }
 
   boolean isFull() {
-    return unreleased.size() >= MAX_UNRELEASED_BLOCKS;
+    return unreleased.size() >= ZoneLimits.MAX_UNRELEASED_BLOCKS;
   }
 
   /** Signs and stores {@code block}. The result must not leave this process before its release. */

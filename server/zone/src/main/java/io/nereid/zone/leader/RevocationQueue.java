@@ -4,6 +4,7 @@ import io.nereid.peer.api.Reply;
 import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Revocation;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.ZoneState;
 import java.util.ArrayDeque;
@@ -15,12 +16,6 @@ import java.util.Map;
 
 /** Takes revocations from their requests to a released block. Owned by the event loop. */
 final class RevocationQueue {
-  private static final int MAX_QUEUE_LENGTH = 1_024;
-  private static final int MAX_PER_ROUND = 64;
-
-  /** Anyone can sign for a channel that has not opened, so all of those share one rate. */
-  static final int UNOPENED_INTERVAL_MILLIS = 100;
-
   private record Order(Revocation revocation, Reply<Revocation> reply) {}
 
   private final ZoneState state;
@@ -47,7 +42,7 @@ final class RevocationQueue {
       reply.fail(
           ApiError.ofRetryable(
               ErrorCode.UNAVAILABLE, "the zone's rules_version is 1, expected 2 or more", 1_000));
-    } else if (queue.size() >= MAX_QUEUE_LENGTH) {
+    } else if (queue.size() >= ZoneLimits.MAX_QUEUED_REVOCATIONS) {
       failOverloaded(reply);
     } else {
       queue.add(new Order(revocation, reply));
@@ -60,7 +55,7 @@ final class RevocationQueue {
   }
 
   void startRound(RoundVerifier verifier) {
-    while (!queue.isEmpty() && roundChecks.size() < MAX_PER_ROUND) {
+    while (!queue.isEmpty() && roundChecks.size() < ZoneLimits.MAX_REVOCATIONS_PER_ROUND) {
       Order order = queue.remove();
       roundChecks.put(order, verifier.addCheck(1, order.revocation::addTo));
     }
@@ -104,7 +99,7 @@ final class RevocationQueue {
         failOverloaded(order.reply);
         return false;
       }
-      nextUnopenedTime = time + UNOPENED_INTERVAL_MILLIS;
+      nextUnopenedTime = time + ZoneLimits.UNOPENED_REVOCATION_INTERVAL_MILLIS;
     }
     return true;
   }
@@ -114,6 +109,6 @@ final class RevocationQueue {
         ApiError.ofRetryable(
             ErrorCode.OVERLOADED,
             "too many revocations are in progress",
-            UNOPENED_INTERVAL_MILLIS));
+            ZoneLimits.UNOPENED_REVOCATION_INTERVAL_MILLIS));
   }
 }

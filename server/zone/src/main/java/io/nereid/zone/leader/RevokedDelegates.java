@@ -5,6 +5,7 @@ import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ZoneState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * by the event loop.
  */
 final class RevokedDelegates {
-  private static final int MAX_CACHE_SIZE = 65_536;
-  private static final int MAX_LOOKUPS = 65_536;
-  private static final int MAX_CONCURRENT_LOOKUPS = 64;
-
   private final ZoneContext context;
   private final ScopedLoop loop;
   private final ZoneState state;
@@ -65,7 +62,7 @@ final class RevokedDelegates {
     }
     Lookup lookup = lookups.get(terms);
     if (lookup == null) {
-      if (lookups.size() >= MAX_LOOKUPS) {
+      if (lookups.size() >= ZoneLimits.MAX_DELEGATE_LOOKUPS) {
         reply.fail(
             ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many delegates await a check", 1_000));
         return;
@@ -94,7 +91,7 @@ final class RevokedDelegates {
 
   private void startLookups() {
     while (!unstartedLookups.isEmpty()
-        && lookups.size() - unstartedLookups.size() < MAX_CONCURRENT_LOOKUPS) {
+        && lookups.size() - unstartedLookups.size() < ZoneLimits.MAX_CONCURRENT_DELEGATE_LOOKUPS) {
       Lookup lookup = unstartedLookups.remove();
       Consumer<@Nullable Boolean> onAnswer = loop.bind(answer -> finishLookup(lookup, answer));
       barrier.addRead(
@@ -117,7 +114,7 @@ final class RevokedDelegates {
 
   private void cacheAnswer(Revocation.Terms terms, boolean isRevoked) {
     cache.put(terms, isRevoked);
-    if (cache.size() > MAX_CACHE_SIZE) {
+    if (cache.size() > ZoneLimits.MAX_CACHED_DELEGATES) {
       cache.pollFirstEntry();
     }
   }

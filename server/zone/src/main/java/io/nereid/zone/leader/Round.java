@@ -10,6 +10,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.zone.ZoneLimits;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +19,6 @@ import java.util.List;
  * proofs.
  */
 final class Round {
-  /** Of each kind of segment. */
-  private static final int MAX_SEGMENT_TRANSFERS = 2_048;
-
   final List<DebitSegment> arrivals = new ArrayList<>();
   final List<CreditSegment> confirmations = new ArrayList<>();
   final List<Request> requests = new ArrayList<>();
@@ -45,7 +43,7 @@ final class Round {
   }
 
   boolean hasRequestCapacity() {
-    return requestCount < Sequencer.MAX_SUBMISSIONS;
+    return requestCount < ZoneLimits.MAX_SUBMISSIONS;
   }
 
   /** Includes those that fail. */
@@ -54,11 +52,13 @@ final class Round {
   }
 
   boolean hasArrivalCapacity() {
-    return arrivedCount < MAX_SEGMENT_TRANSFERS && segmentBytes < SegmentSizes.BATCH_BYTES;
+    return arrivedCount < ZoneLimits.MAX_SEGMENT_TRANSFERS
+        && segmentBytes < SegmentSizes.BATCH_BYTES;
   }
 
   boolean hasConfirmationCapacity() {
-    return confirmedCount < MAX_SEGMENT_TRANSFERS && segmentBytes < SegmentSizes.BATCH_BYTES;
+    return confirmedCount < ZoneLimits.MAX_SEGMENT_TRANSFERS
+        && segmentBytes < SegmentSizes.BATCH_BYTES;
   }
 
   void addRequest(Request request) {

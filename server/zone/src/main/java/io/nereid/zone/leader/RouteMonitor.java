@@ -6,6 +6,7 @@ import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
+import io.nereid.zone.ZoneLimits;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -18,17 +19,7 @@ import org.jspecify.annotations.Nullable;
  * follower's broken one would otherwise show only once it leads. Owned by the event loop.
  */
 public final class RouteMonitor {
-  /** A route counts as working for this long after a heartbeat, which tolerates one loss. */
-  public static final Duration ROUTE_TIMEOUT = Duration.ofMillis(2_500);
-
-  /** A status reports a route as broken after this long. */
-  public static final Duration SILENCE = Duration.ofSeconds(5);
-
   private static final Topic<Heartbeat> TOPIC = Topic.of(51, Heartbeat.class);
-  private static final Duration PERIOD = Duration.ofSeconds(1);
-
-  /** Long enough for the other end of a broken route to hand over. */
-  private static final Duration PRECEDENCE_DELAY = Duration.ofSeconds(4);
 
   /** {@code isReachedLeader} means that the sender leads its group, and hears the receiver. */
   private record Heartbeat(boolean isReachedLeader) {}
@@ -68,14 +59,14 @@ public final class RouteMonitor {
     if (topology.getZoneCount() > 1) {
       Runnable task = () -> sendHeartbeats(isLeader.getAsBoolean());
       loop.execute(task);
-      loop.scheduleRepeating(PERIOD, task);
+      loop.scheduleRepeating(ZoneLimits.ROUTE_HEARTBEAT_PERIOD, task);
     }
   }
 
   /** Returns the other groups' replicas that sent nothing for 5 s, in each of their zones. */
   public List<NodeId> listSilentReplicas() {
     return peers.stream()
-        .filter(peer -> !isRecent(heardNanos.get(peer), SILENCE))
+        .filter(peer -> !isRecent(heardNanos.get(peer), ZoneLimits.MAX_ROUTE_SILENCE))
         .flatMap(
             peer ->
                 network.getTopology(topology).getGroup(peer.zone()).stream()
@@ -95,7 +86,9 @@ public final class RouteMonitor {
           isLeader
               && network.getLocalNode().zone() < group.getKey()
               && NodeId.listReplicas(group.getKey()).stream().anyMatch(this::isHeard);
-      if (isRecent(group.getValue(), hasPrecedence ? timeout.plus(PRECEDENCE_DELAY) : timeout)) {
+      if (isRecent(
+          group.getValue(),
+          hasPrecedence ? timeout.plus(ZoneLimits.ROUTE_PRECEDENCE_DELAY) : timeout)) {
         count++;
       }
     }
@@ -103,7 +96,7 @@ public final class RouteMonitor {
   }
 
   private boolean isHeard(NodeId peer) {
-    return isRecent(heardNanos.get(peer), ROUTE_TIMEOUT);
+    return isRecent(heardNanos.get(peer), ZoneLimits.ROUTE_TIMEOUT);
   }
 
   private boolean isRecent(@Nullable Long nanos, Duration timeout) {

@@ -2,7 +2,7 @@ package io.nereid.zone.leader;
 
 import io.nereid.peer.watchtower.Backoff;
 import io.nereid.runtime.ScopedLoop;
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -15,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * dropped because this inbox is full, is pulled again from the peer's watchtowers.
  */
 final class SegmentInbox<S> {
-  private static final int MAX_BUFFERED_TRANSFERS = 16_384;
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
-
   /** Asks the peer's watchtowers for segments; the result is null if none answers. */
   interface Source<S> {
     void query(long fromLinkSequence, Consumer<@Nullable List<S>> callback);
@@ -46,7 +42,9 @@ final class SegmentInbox<S> {
       ToLongFunction<S> lastSequenceOf,
       Runnable onAvailable) {
     this.loop = loop;
-    this.backoff = new Backoff(loop.getRandom(), MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    this.backoff =
+        new Backoff(
+            loop.getRandom(), ZoneLimits.MIN_PULL_RETRY_DELAY, ZoneLimits.MAX_PULL_RETRY_DELAY);
     this.nextSequence = nextSequence;
     this.source = source;
     this.firstSequenceOf = firstSequenceOf;
@@ -141,7 +139,7 @@ final class SegmentInbox<S> {
     }
     bufferedTransfers += last - first + 1;
     // The newest segments go first, so that the link always keeps the ones that it needs next.
-    while (bufferedTransfers > MAX_BUFFERED_TRANSFERS && buffer.size() > 1) {
+    while (bufferedTransfers > ZoneLimits.MAX_BUFFERED_TRANSFERS && buffer.size() > 1) {
       var removed = buffer.pollLastEntry();
       bufferedTransfers -= removed.getValue().lastSequence - removed.getKey() + 1;
     }

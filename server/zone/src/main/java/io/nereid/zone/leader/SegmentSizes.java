@@ -6,6 +6,7 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.CreditSegment;
 import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.merkle.Multiproof;
+import io.nereid.zone.ZoneLimits;
 import java.util.List;
 
 /**
@@ -17,7 +18,7 @@ final class SegmentSizes {
   static final int BATCH_BYTES = 3 << 18;
 
   /** Above any honest segment: all the debits of one block, with their proof. */
-  static final int MAX_SEGMENT_BYTES = 2 * Sequencer.MAX_SUBMISSIONS * 640;
+  static final int MAX_SEGMENT_BYTES = 2 * ZoneLimits.MAX_SUBMISSIONS * 640;
 
   private static final int FIXED_BYTES = 256;
 

@@ -4,9 +4,9 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.Cancellable;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.ChannelGrants;
 import io.nereid.zone.state.ZoneState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,15 +24,6 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class SequenceReservations {
-  static final Duration MAX_TURN_DURATION = Duration.ofSeconds(1);
-  static final Duration MIN_HOLD_INTERVAL = Duration.ofSeconds(10);
-
-  /** The owner cannot end a hold, so this keeps any number of them from stopping its payments. */
-  static final Duration MIN_TURN_GAP = Duration.ofSeconds(1);
-
-  /** A pipeline has one transfer on the head, but clients resubmit it. */
-  static final int MAX_DEFERRED_PER_CHANNEL = 16;
-
   /** It exists from a channel's first conflict until the gap after its last turn has passed. */
   private static final class Turns {
     final Set<Hash> waitingHolds = new LinkedHashSet<>();
@@ -97,7 +88,7 @@ final class SequenceReservations {
   }
 
   static void deferOrFail(Request request, List<Request> deferred) {
-    if (deferred.size() < MAX_DEFERRED_PER_CHANNEL) {
+    if (deferred.size() < ZoneLimits.MAX_DEFERRED_PER_CHANNEL) {
       deferred.add(request);
     } else {
       request.fail(Admission.OVERLOADED);
@@ -114,9 +105,9 @@ final class SequenceReservations {
     turns.waitingHolds.remove(holdId);
     turns.currentHold = holdId;
     payerTurns.endTurn(channel);
-    turns.timer = loop.schedule(MAX_TURN_DURATION, () -> endTurn(channel, turns));
+    turns.timer = loop.schedule(ZoneLimits.MAX_TURN_DURATION, () -> endTurn(channel, turns));
     recentHolds.add(holdId);
-    loop.schedule(MIN_HOLD_INTERVAL, () -> recentHolds.remove(holdId));
+    loop.schedule(ZoneLimits.MIN_HOLD_INTERVAL, () -> recentHolds.remove(holdId));
   }
 
   /** A payer could otherwise queue any number of holds of its own, by voiding each in turn. */
@@ -130,6 +121,6 @@ final class SequenceReservations {
     turns.currentHold = null;
     turns.deferred.forEach(onReady);
     turns.deferred.clear();
-    loop.schedule(MIN_TURN_GAP, () -> startTurn(channel, turns));
+    loop.schedule(ZoneLimits.MIN_TURN_GAP, () -> startTurn(channel, turns));
   }
 }

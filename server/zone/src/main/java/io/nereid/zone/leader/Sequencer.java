@@ -3,11 +3,11 @@ package io.nereid.zone.leader;
 import io.nereid.protocol.api.Revocation;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Batch;
 import io.nereid.zone.state.ExecutionRules;
 import io.nereid.zone.state.GrantOrder;
 import io.nereid.zone.state.ZoneBatch;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * three disks look like new ones, so they must sign nothing that a second start would not repeat.
  */
 final class Sequencer {
-  /** A batch holds up to twice as many, with the held requests. See {@link SegmentSizes}. */
-  static final int MAX_SUBMISSIONS = 1_024;
-
-  /** Nobody waits for confirmations, so they wait this long for a batch with other input. */
-  static final Duration CONFIRMATION_DELAY = Duration.ofMillis(100);
-
   /** A batch in the log, with the requests of its submissions. */
   record Proposal(Batch batch, List<Request> requests, long proposedNanos) {}
 
@@ -124,7 +118,7 @@ final class Sequencer {
             || orders.hasInput()
             || ledger.hasInput()
             || links.hasArrivals()
-            || (loop.nanoTime() - lastStartNanos >= CONFIRMATION_DELAY.toNanos()
+            || (loop.nanoTime() - lastStartNanos >= ZoneLimits.CONFIRMATION_DELAY.toNanos()
                 && links.hasConfirmations()));
   }
 
@@ -180,7 +174,7 @@ final class Sequencer {
     }
     context.metrics().verificationTime.accept(loop.nanoTime() - lastStartNanos);
     long time = clock.getTime();
-    List<Request> requests = admission.admit(verified, time, MAX_SUBMISSIONS);
+    List<Request> requests = admission.admit(verified, time, ZoneLimits.MAX_SUBMISSIONS);
     List<Revocation> accepted = revocations.finishRound(time);
     List<GrantOrder> grantOrders = orders.finishRound();
 

@@ -3,19 +3,13 @@ package io.nereid.zone.leader;
 import io.nereid.peer.api.PaymentTrace;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.runtime.EventLoop;
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Logs the id and the stages of one zone's slow payments. Owned by the event loop. */
 final class SlowPaymentLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowPaymentLog.class);
-
-  /** Five times the target for the p99. */
-  private static final long THRESHOLD_MICROS = 250_000;
-
-  /** In an overload every payment is slow, and a line for each would add to it. */
-  private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final EventLoop loop;
   private long nextLineNanos;
@@ -27,7 +21,7 @@ final class SlowPaymentLog {
   }
 
   void recordPayment(SignedTransfer transfer, PaymentTrace trace) {
-    if (trace.getTotalMicros() < THRESHOLD_MICROS) {
+    if (trace.getTotalMicros() < ZoneLimits.SLOW_PAYMENT_MICROS) {
       return;
     }
     if (loop.nanoTime() - nextLineNanos < 0) {
@@ -43,6 +37,6 @@ final class SlowPaymentLog {
         trace.formatHeader(),
         omittedCount);
     omittedCount = 0;
-    nextLineNanos = loop.nanoTime() + MIN_INTERVAL_NANOS;
+    nextLineNanos = loop.nanoTime() + ZoneLimits.MIN_SLOW_PAYMENT_LOG_INTERVAL_NANOS;
   }
 }

@@ -7,7 +7,7 @@ import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.EventLoop;
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -22,11 +22,6 @@ final class SplitCollector {
       ApiError.of(
           ErrorCode.INCOMPLETE_SPLIT,
           "the zone needs all matching transfers of the split together; submit them in one batch");
-
-  private static final int MAX_SPLITS = 1_024;
-
-  /** A member may wait for its recipient's zone to answer a lookup. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
   /** What all members share. It keeps a split apart from the same payment signed again. */
   private record Key(
@@ -62,7 +57,9 @@ final class SplitCollector {
             member.hash());
     Members members =
         incomplete.computeIfAbsent(
-            key, _ -> new Members(new TreeMap<>(), loop.nanoTime() + MAX_WAIT.toNanos()));
+            key,
+            _ ->
+                new Members(new TreeMap<>(), loop.nanoTime() + ZoneLimits.SPLIT_TIMEOUT.toNanos()));
     Request displaced = members.byIndex.put(member.index(), request);
     if (displaced != null) {
       displaced.fail(INCOMPLETE);
@@ -72,7 +69,7 @@ final class SplitCollector {
       return List.copyOf(members.byIndex.values());
     }
     // The members of one request arrive together, so evicting the oldest lets no flood block them.
-    if (incomplete.size() > MAX_SPLITS) {
+    if (incomplete.size() > ZoneLimits.MAX_INCOMPLETE_SPLITS) {
       failOldest();
     }
     return List.of();

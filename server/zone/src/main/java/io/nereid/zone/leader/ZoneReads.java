@@ -24,10 +24,10 @@ import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.protocol.evidence.TitleList;
 import io.nereid.protocol.evidence.TitleProof;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.state.Channel;
 import io.nereid.zone.state.ZoneState;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -42,20 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneReads {
   static final ApiError HISTORY_UNAVAILABLE =
       ApiError.ofRetryable(ErrorCode.UNAVAILABLE, "the zone's watchtowers did not answer", 200);
-
-  private static final int MAX_OPEN_LOOKUPS = 2_048;
-
-  /**
-   * Of the large pages that await the watchtowers. A read is admitted before its size is known, so
-   * hundreds of full pages could otherwise arrive at once (journal/client-loop.md).
-   */
-  private static final int MAX_FETCHED_RECORDS = 4_096;
-
-  /** Between large pages while the collector lags. A full page allocates about 12 MB. */
-  private static final Duration THROTTLED_PAGE_INTERVAL = Duration.ofSeconds(1);
-
-  /** A page of at most this many records is always fetched, since payments need such pages. */
-  private static final int MAX_SMALL_PAGE_RECORDS = 64;
 
   private static final ApiError TOO_MANY_PAGES =
       ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many large pages are being read", 100);
@@ -246,7 +232,7 @@ public final class ZoneReads {
   }
 
   boolean hasLookupCapacity() {
-    return lookups.size() < MAX_OPEN_LOOKUPS;
+    return lookups.size() < ZoneLimits.MAX_OPEN_LOOKUPS;
   }
 
   /** Answers a resubmission, or a transfer that lost its sequence to another. */
@@ -307,7 +293,7 @@ public final class ZoneReads {
       Consumer<Consumer<@Nullable T>> sendQuery) {
     // A wallet needs a lookup before it can pay, and most match few records.
     long maxCount = query.isLookup() ? 0 : Math.min(query.limit(), headSequence - query.from() + 1);
-    int recordCount = maxCount > MAX_SMALL_PAGE_RECORDS ? (int) maxCount : 0;
+    int recordCount = maxCount > ZoneLimits.MAX_SMALL_PAGE_RECORDS ? (int) maxCount : 0;
     if (recordCount > 0 && !tryAdmitLargePage(recordCount)) {
       reply.fail(TOO_MANY_PAGES);
       return;
@@ -327,8 +313,9 @@ public final class ZoneReads {
 
   private boolean tryAdmitLargePage(int recordCount) {
     long now = loop.nanoTime();
-    if (fetchedRecordCount + recordCount > MAX_FETCHED_RECORDS
-        || (now - largePageTime < THROTTLED_PAGE_INTERVAL.toNanos() && loop.isHeapAboveTarget())) {
+    if (fetchedRecordCount + recordCount > ZoneLimits.MAX_FETCHED_RECORDS
+        || (now - largePageTime < ZoneLimits.THROTTLED_PAGE_INTERVAL.toNanos()
+            && loop.isHeapAboveTarget())) {
       return false;
     }
     largePageTime = now;

@@ -3,6 +3,7 @@ package io.nereid.zone.replica;
 import io.nereid.peer.ledger.LedgerClient;
 import io.nereid.replication.ReplicatedLog;
 import io.nereid.runtime.EventLoop;
+import io.nereid.zone.ZoneLimits;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -10,9 +11,6 @@ import java.util.concurrent.TimeUnit;
  * time never falls, so two clocks that jump ahead must not move it. Owned by the event loop.
  */
 final class BatchClock {
-  /** How far the median may be ahead of the ledger's time, whose heads arrive with a delay. */
-  private static final long MAX_LEAD_MILLIS = 5_000;
-
   private final EventLoop loop;
   private final LedgerClient ledger;
   private final boolean isLedgerOnReplicaHost;
@@ -37,7 +35,8 @@ final class BatchClock {
   /** Records whether the batches have reached the median of three clocks, or the later of two. */
   void checkContinuity(ReplicatedLog log) {
     long time = log.hasAllClocks() ? log.getTimeMillis() : log.getLatestTimeMillis();
-    isContinuous |= log.hasPeerClock() && time <= extrapolateBatchTime() + MAX_LEAD_MILLIS;
+    isContinuous |=
+        log.hasPeerClock() && time <= extrapolateBatchTime() + ZoneLimits.MAX_CLOCK_LEAD_MILLIS;
   }
 
   long getTimeMillis(ReplicatedLog log) {
@@ -54,11 +53,13 @@ final class BatchClock {
           Math.min(Math.max(ledgerTime, extrapolateBatchTime()), log.getLatestTimeMillis()));
     }
     long median = log.getTimeMillis();
-    long ledgerLimit = ledger.estimateTimeMillis().orElse(median) + MAX_LEAD_MILLIS;
+    long ledgerLimit =
+        ledger.estimateTimeMillis().orElse(median) + ZoneLimits.MAX_CLOCK_LEAD_MILLIS;
     long batchTime = extrapolateBatchTime();
     // After a downtime only the ledger's clock can outvote the median. It must not if it is a
     // replica's clock again, or if the last batch shows that it is slow.
-    if (!isContinuous && (isLedgerOnReplicaHost || ledgerLimit + MAX_LEAD_MILLIS < batchTime)) {
+    if (!isContinuous
+        && (isLedgerOnReplicaHost || ledgerLimit + ZoneLimits.MAX_CLOCK_LEAD_MILLIS < batchTime)) {
       return median;
     }
     long limit = Math.max(ledgerLimit, batchTime);

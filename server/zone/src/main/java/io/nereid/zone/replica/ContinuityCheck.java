@@ -5,7 +5,7 @@ import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.Network;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.runtime.net.Topic;
-import java.time.Duration;
+import io.nereid.zone.ZoneLimits;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -23,7 +23,6 @@ final class ContinuityCheck {
   /** Echoes the nonce of a {@link Request}. */
   static final Topic<Long> CONFIRMATIONS = Topic.of(12, Long.class);
 
-  private static final Duration REQUEST_PERIOD = Duration.ofMillis(200);
   private static final int QUORUM = 2;
 
   /** Asks whether the receiver is continuous, and its state has {@code digest}. */
@@ -64,7 +63,7 @@ final class ContinuityCheck {
     nonce = scope.getRandom().nextLong(1, Long.MAX_VALUE);
     confirmedReplicas.clear();
     onConfirmed = () -> scope.execute(callback);
-    scope.scheduleRepeating(REQUEST_PERIOD, () -> sendRequests(digest));
+    scope.scheduleRepeating(ZoneLimits.CONTINUITY_REQUEST_PERIOD, () -> sendRequests(digest));
   }
 
   private void sendRequests(Hash digest) {

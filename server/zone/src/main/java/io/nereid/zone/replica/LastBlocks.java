@@ -3,10 +3,10 @@ package io.nereid.zone.replica;
 import io.nereid.peer.watchtower.BlockReleaser;
 import io.nereid.protocol.core.SigningKey;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -15,8 +15,6 @@ import java.util.function.Consumer;
  * event loop.
  */
 final class LastBlocks {
-  private static final Duration POLL_PERIOD = Duration.ofMillis(5);
-
   private final ScopedLoop loop;
   private final BlockReleaser releaser;
   private final long lastHeight;
@@ -44,7 +42,7 @@ final class LastBlocks {
   /** Runs {@code onStored} once the blocks are released and journaled, and this has stopped. */
   void runWhenStored(Runnable onStored) {
     if (releaser.getDiscardableHeight() < lastHeight) {
-      loop.schedule(POLL_PERIOD, () -> runWhenStored(onStored));
+      loop.schedule(ZoneLimits.LAST_BLOCK_POLL_PERIOD, () -> runWhenStored(onStored));
     } else {
       stop();
       onStored.run();

@@ -6,6 +6,7 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.config.ZoneMove;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.ZoneContext;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,20 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class MoveTarget {
   private static final Logger LOG = LoggerFactory.getLogger(MoveTarget.class);
-  private static final Duration POLL_PERIOD = Duration.ofMillis(10);
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-
-  /** The zone stalls for about the length of the last round. */
-  private static final Duration MAX_READY_ROUND = Duration.ofMillis(200);
-
-  /** Rounds that are still longer by then show a slow network, not a backlog. */
-  private static final int MAX_SLOW_ROUNDS = 20;
-
-  /** Every replica keeps the blocks, so a copy that has waited for this many starts again. */
-  private static final long MAX_BLOCK_BYTES = 512L << 20;
-
-  /** The group's other zones wait for at most one part. */
-  private static final int MAX_PART_BYTES = 512 << 10;
 
   private final ZoneContext context;
   private final ScopedLoop loop;
@@ -76,7 +63,7 @@ final class MoveTarget {
   /** {@code sendRequest} reaches the source's three replicas. */
   void start(Consumer<MoveMessage> sendRequest) {
     loop.scheduleRepeating(
-        POLL_PERIOD,
+        ZoneLimits.MOVE_POLL_PERIOD,
         () -> {
           if (handover == null) {
             sendRequest.accept(new MoveMessage.Request(move.zone(), move.number(), isReady));
@@ -115,7 +102,7 @@ final class MoveTarget {
                           : Collections.max(heads, Comparator.comparingLong(BlockId::height));
                   if (head == null || head.height() <= cut.height()) {
                     isReady = false;
-                    loop.schedule(POLL_PERIOD, this::startRound);
+                    loop.schedule(ZoneLimits.MOVE_POLL_PERIOD, this::startRound);
                   } else {
                     copyUpTo(head, () -> finishRound(startNanos));
                   }
@@ -124,8 +111,9 @@ final class MoveTarget {
 
   private void finishRound(long startNanos) {
     isReady =
-        loop.nanoTime() - startNanos <= MAX_READY_ROUND.toNanos() || ++roundCount > MAX_SLOW_ROUNDS;
-    loop.schedule(handover == null ? POLL_PERIOD : Duration.ZERO, this::startRound);
+        loop.nanoTime() - startNanos <= ZoneLimits.MAX_READY_MOVE_ROUND.toNanos()
+            || ++roundCount > ZoneLimits.MAX_SLOW_MOVE_ROUNDS;
+    loop.schedule(handover == null ? ZoneLimits.MOVE_POLL_PERIOD : Duration.ZERO, this::startRound);
   }
 
   /** Runs {@code onCopied} once this replica has replayed {@code target}. */
@@ -133,7 +121,7 @@ final class MoveTarget {
     ZoneCopy copy = currentCopy.get();
     if (copy == null
         || !copy.isUsable()
-        || (handover == null && copy.getBlockByteCount() > MAX_BLOCK_BYTES)) {
+        || (handover == null && copy.getBlockByteCount() > ZoneLimits.MAX_MOVE_BLOCK_BYTES)) {
       copyState(target);
     } else if (copy.getHeight() < target.height()) {
       copyBlocks(copy.getHeight() + 1, () -> copyUpTo(target, onCopied));
@@ -191,7 +179,7 @@ final class MoveTarget {
                           ? List.of()
                           : found.stream().filter(it -> it.header().height() <= maxHeight).toList();
                   if (blocks.isEmpty()) {
-                    loop.schedule(POLL_PERIOD, onDone);
+                    loop.schedule(ZoneLimits.MOVE_POLL_PERIOD, onDone);
                   } else {
                     loop.compute(
                         () -> ZoneCopy.BLOCKS.encode(blocks),
@@ -202,14 +190,16 @@ final class MoveTarget {
   }
 
   private void proposeBlocks(long lastHeight, byte[] encoded, Runnable onDone) {
-    int count = Math.ceilDiv(encoded.length, MAX_PART_BYTES);
+    int count = Math.ceilDiv(encoded.length, ZoneLimits.MAX_MOVE_PART_BYTES);
     proposeAll(
         count,
         index -> {
-          int offset = index * MAX_PART_BYTES;
+          int offset = index * ZoneLimits.MAX_MOVE_PART_BYTES;
           byte[] part =
               Arrays.copyOfRange(
-                  encoded, offset, Math.min(encoded.length, offset + MAX_PART_BYTES));
+                  encoded,
+                  offset,
+                  Math.min(encoded.length, offset + ZoneLimits.MAX_MOVE_PART_BYTES));
           return new MoveStep.BlockPart(lastHeight, index, count, new Bytes(part));
         },
         0,
@@ -232,6 +222,6 @@ final class MoveTarget {
 
   /** An adoption cancels the loop, so this follows only a failure. */
   private void retryLater() {
-    loop.schedule(RETRY_DELAY, this::startRound);
+    loop.schedule(ZoneLimits.MOVE_RETRY_DELAY, this::startRound);
   }
 }

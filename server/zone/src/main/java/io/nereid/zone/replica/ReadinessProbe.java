@@ -2,6 +2,7 @@ package io.nereid.zone.replica;
 
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.metrics.HealthCheck;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.Leader;
 import io.nereid.zone.leader.RouteMonitor;
 import io.nereid.zone.leader.ZoneContext;
@@ -20,14 +21,6 @@ import java.util.function.Supplier;
  * it reaches besides the ledger. Its routes to gateways and other leaders break a tie.
  */
 public final class ReadinessProbe {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
-
-  /** Two failed queries, so that one lost message costs no election. */
-  private static final long RESIGN_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** In an outage that all replicas share, the followers' ratings must fall first. */
-  private static final Duration LEADER_ROUTE_TIMEOUT = RouteMonitor.ROUTE_TIMEOUT.multipliedBy(2);
-
   /**
    * A follower reports its lowest recent score, since after a heal the leader may reconnect later.
    */
@@ -49,7 +42,10 @@ public final class ReadinessProbe {
     this.routes = group.getFirstContext().routes();
     this.loop = group.env().loop();
     this.currentReplica = currentReplica;
-    ledgerTimeoutNanos = PERIOD.plusMillis(2L * group.genesis().blockIntervalMillis()).toNanos();
+    ledgerTimeoutNanos =
+        ZoneLimits.READINESS_PERIOD
+            .plusMillis(2L * group.genesis().blockIntervalMillis())
+            .toNanos();
     // The ledger counts as unreachable until its first head.
     lastHeadNanos = loop.nanoTime() - ledgerTimeoutNanos;
     listProbes();
@@ -68,7 +64,7 @@ public final class ReadinessProbe {
     ReadinessProbe probe = new ReadinessProbe(group, currentReplica);
     group.ledger().followHead(_ -> probe.lastHeadNanos = probe.loop.nanoTime());
     probe.routes.startHeartbeats(() -> probe.isLeader(currentReplica.get()));
-    probe.loop.scheduleRepeating(PERIOD, probe::queryWatchtowers);
+    probe.loop.scheduleRepeating(ZoneLimits.READINESS_PERIOD, probe::queryWatchtowers);
   }
 
   private void queryWatchtowers() {
@@ -101,14 +97,14 @@ public final class ReadinessProbe {
 
   /** A payment needs a route to its gateway and one to its other group, so the counts multiply. */
   private int scoreRoutes(boolean isLeader) {
-    Duration timeout = isLeader ? LEADER_ROUTE_TIMEOUT : RouteMonitor.ROUTE_TIMEOUT;
+    Duration timeout = isLeader ? ZoneLimits.LEADER_ROUTE_TIMEOUT : ZoneLimits.ROUTE_TIMEOUT;
     int gatewayCount = group.getFirstContext().clients().countHeardGateways(timeout);
     int score = (1 + gatewayCount) * (1 + routes.countReachableLeaders(timeout, isLeader));
     return Math.min(score, (1 << ROUTE_SCORE_BITS) - 1);
   }
 
   private int countReadyZones(GroupReplica replica) {
-    long graceNanos = isLeader(replica) ? RESIGN_TIMEOUT_NANOS : 0;
+    long graceNanos = isLeader(replica) ? ZoneLimits.RESIGN_TIMEOUT_NANOS : 0;
     // A conflict in one zone's chain does not disqualify this replica from leading the others.
     boolean isDisqualified =
         replica.getLog().isDivergent()

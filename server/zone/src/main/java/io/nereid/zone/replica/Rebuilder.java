@@ -5,11 +5,11 @@ import io.nereid.protocol.block.Entry;
 import io.nereid.protocol.block.SignedBlock;
 import io.nereid.protocol.codec.NewerVersionException;
 import io.nereid.runtime.ScopedLoop;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.ChainHead;
 import io.nereid.zone.state.StateSnapshot;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /**
    * A cut includes blocks that the previous key's leader had not released or journaled yet, and
@@ -71,7 +70,8 @@ final class Rebuilder {
             loop.bind(
                 download -> {
                   if (download == null) {
-                    loop.schedule(RETRY_DELAY, () -> downloadSnapshot(maxHeight));
+                    loop.schedule(
+                        ZoneLimits.REBUILD_RETRY_DELAY, () -> downloadSnapshot(maxHeight));
                   } else {
                     new Attempt(download.height()).start(download.chunks());
                   }
@@ -121,7 +121,7 @@ final class Rebuilder {
                 loop.bind(
                     blocks -> {
                       if (blocks == null || blocks.isEmpty()) {
-                        loop.schedule(RETRY_DELAY, this::advance);
+                        loop.schedule(ZoneLimits.REBUILD_RETRY_DELAY, this::advance);
                       } else {
                         journalAndReplay(current, blocks);
                       }

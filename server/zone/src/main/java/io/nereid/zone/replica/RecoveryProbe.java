@@ -1,8 +1,8 @@
 package io.nereid.zone.replica;
 
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.ZoneStateMachine;
-import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * (journal/tail-latency.md).
  */
 public final class RecoveryProbe {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
-
   /**
    * No link reaches this sequence, so the reply is empty. One reply with segments loads their code.
    * More would fill the watchtowers' block caches on a busy link (journal/payment-cost.md).
@@ -32,7 +30,7 @@ public final class RecoveryProbe {
 
   public static void start(ZoneContext context, Supplier<@Nullable Replica> currentReplica) {
     RecoveryProbe probe = new RecoveryProbe(context, currentReplica);
-    context.env().loop().scheduleRepeating(PERIOD, probe::queryNextZone);
+    context.env().loop().scheduleRepeating(ZoneLimits.RECOVERY_PROBE_PERIOD, probe::queryNextZone);
   }
 
   private void queryNextZone() {

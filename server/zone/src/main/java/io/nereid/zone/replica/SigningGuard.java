@@ -7,6 +7,7 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.ScopedLoop;
 import io.nereid.runtime.net.NodeId;
+import io.nereid.zone.ZoneLimits;
 import io.nereid.zone.leader.ZoneContext;
 import io.nereid.zone.state.Block;
 import io.nereid.zone.state.ExecutionRules;
@@ -27,11 +28,6 @@ import org.jspecify.annotations.Nullable;
  * {@link ContinuityCheck} replaces the watchtowers' heads for as long as there are too few.
  */
 final class SigningGuard {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
-
-  private static final Duration RELEASE_NOTICE_PERIOD = Duration.ofMillis(500);
-
   private final ZoneContext context;
   private final ScopedLoop loop;
 
@@ -75,7 +71,7 @@ final class SigningGuard {
   /** Describes the wait if it has lasted too long, or returns null. */
   @Nullable String findStall() {
     Duration wait = Duration.ofNanos(loop.nanoTime() - startNanos);
-    return wait.compareTo(MAX_WAIT) <= 0
+    return wait.compareTo(ZoneLimits.MAX_SIGNING_WAIT) <= 0
         ? null
         : "this leader has waited %d s for two recovered watchtowers to confirm its chain up to block %d"
             .formatted(wait.toSeconds(), machine.getReleasedHeight());
@@ -95,7 +91,7 @@ final class SigningGuard {
       if (heads == null) {
         resendSettledBlocks();
       }
-      checks.schedule(RETRY_DELAY, this::queryHeads);
+      checks.schedule(ZoneLimits.HEAD_QUERY_RETRY_DELAY, this::queryHeads);
       return;
     }
     for (BlockId head : heads) {
@@ -131,7 +127,7 @@ final class SigningGuard {
     if (isReplaying) {
       announceReleasedHeight();
       sendNotice(context, new ReleaseTopics.Released(getReleasedBlock()));
-      loop.schedule(RELEASE_NOTICE_PERIOD, this::announceReleaseWhileReplaying);
+      loop.schedule(ZoneLimits.RELEASE_NOTICE_PERIOD, this::announceReleaseWhileReplaying);
     }
   }
 

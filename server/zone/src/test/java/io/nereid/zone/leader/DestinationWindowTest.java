@@ -2,6 +2,7 @@ package io.nereid.zone.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nereid.zone.ZoneLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -95,9 +96,9 @@ class DestinationWindowTest {
       waitingCount =
           Math.min(
               waitingCount + offeredRate,
-              window.getLimit().getMaxLength(FairQueue.MIN_WAITING_LIMIT));
+              window.getLimit().getMaxLength(ZoneLimits.MIN_WAITING_LIMIT));
       while (waitingCount > 0
-          && inFlight.size() - FairQueue.RECIPIENT_SHARE < window.getSize(nowNanos, nowMillis)) {
+          && inFlight.size() - ZoneLimits.RECIPIENT_SHARE < window.getSize(nowNanos, nowMillis)) {
         waitingCount--;
         busyUntilMillis = Math.max(busyUntilMillis, (double) nowMillis) + 1 / capacity;
         inFlight.add(new Payment(nowMillis, (long) busyUntilMillis + latencyMillis));

@@ -17,6 +17,7 @@ import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.Signature;
 import io.nereid.runtime.EventLoop;
 import io.nereid.simulator.Simulation;
+import io.nereid.zone.ZoneLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Zone 0's queue, whose link to zone 1 lags and completes only what a test tells it to. */
 class FairQueueTest {
-  private static final int SHARE = FairQueue.RECIPIENT_SHARE;
+  private static final int SHARE = ZoneLimits.RECIPIENT_SHARE;
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addClient("leader", _ -> {}).getLoop();
@@ -73,13 +74,13 @@ class FairQueueTest {
   @Test
   void fullQueueShedsOnlyItsRecipient() {
     Address hot = createRecipient(1, 1);
-    enqueuePayments(SHARE + FairQueue.MIN_WAITING_LIMIT, hot);
+    enqueuePayments(SHARE + ZoneLimits.MIN_WAITING_LIMIT, hot);
     Transfer toNeighbor = createTerms(createRecipient(1, 2), null);
 
     assertThat(queue.hasCapacity(createTerms(hot, null))).isFalse();
     assertThat(queue.hasCapacity(toNeighbor)).isTrue();
 
-    backlog = FairQueue.MIN_LINK_LIMIT;
+    backlog = ZoneLimits.MIN_LINK_LIMIT;
     assertThat(queue.hasCapacity(toNeighbor)).isFalse();
     assertThat(queue.hasCapacity(createTerms(createRecipient(0, 2), null))).isTrue();
   }
@@ -128,7 +129,7 @@ class FairQueueTest {
       completePayment(started.get(completedCount++));
     }
 
-    assertThat(maxWaitingCount).isEqualTo(FairQueue.MIN_WAITING_LIMIT);
+    assertThat(maxWaitingCount).isEqualTo(ZoneLimits.MIN_WAITING_LIMIT);
     assertThat(started).hasSize(enqueuedCount);
     for (List<Request> pipeline : pipelines) {
       assertThat(started.stream().filter(pipeline::contains)).containsExactlyElementsOf(pipeline);

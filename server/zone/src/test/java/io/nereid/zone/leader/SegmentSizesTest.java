@@ -16,6 +16,7 @@ import io.nereid.protocol.evidence.DebitSegment;
 import io.nereid.protocol.ledger.LedgerEvent;
 import io.nereid.protocol.merkle.MerkleTree;
 import io.nereid.replication.ReplicatedLog;
+import io.nereid.zone.ZoneLimits;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.SplittableRandom;
@@ -25,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentSizesTest {
-  private static final int MAX_DEBITS = 2 * Sequencer.MAX_SUBMISSIONS;
+  private static final int MAX_DEBITS = 2 * ZoneLimits.MAX_SUBMISSIONS;
 
   @Test
   void theLargestPartsOfABatchFitOneCommand() {
