@@ -75,9 +75,9 @@ The guesses were that a new leader waits for the ledger, that a replica's catch-
 | Guess | Measured | Change |
 | --- | --- | --- |
 | A new leader waits for the ledger | The four groups that lost their leader had logged their last zone's start within 0.4 s of the first election. On virtual time, with the ledger's leader in the lost site, payments resumed 0.4 s after the cut in eight seeds | None |
-| The stall is an election | The longest, 2.4 s, is measured at the wallets, and includes their connections. The zones' own slowest payments came 2 to 6 s after the elections: up to 1.9 s for the recipient's zone, and 2.6 s in the queue of a leader that had not changed | See below |
+| The stall is an election | The longest, 2.4 s, is measured at the wallets, and includes their connections. The zones' own slowest payments came 2 to 6 s after the elections: up to 1.9 s for the recipient's zone, and 2.6 s in the queue of a leader whose server had just taken over two more groups, and had 0.4 idle cores | See below |
 | The catch-up needs a budget | Among the payments over 250 ms, the median commit took 38 and 51 ms in the second and third second after the return, against about 30 without the site, and then 8 to 15. One replica of nine installed a snapshot | Not built. A budget would delay the next row's handover |
-| Leadership returns too early | It returned 56 to 83 s after the site. Until then a server that had lost 1.8 cores to other tenants led two groups beside an idle one, and their queues reached 2 s. Any slow report, as during a catch-up, had restarted the wait of 30 s | A server that leads two groups more than the preferred replica's hands back after 10 s, unless that process has restarted, is in its backoff, or is much slower now. It does so once in 5 minutes. Tested on virtual time only |
+| Leadership returns too early | It returned 56 to 83 s after the site. Until then two servers led two and three groups beside idle ones, and their queues reached 1.5 and 2 s. Any slow report or late sync restarts the wait of 30 s, and the logs do not show which did | A server that leads two groups more than the preferred replica's hands back after 10 s, unless that process has restarted, is in its backoff, or is much slower now. It does so once in 5 minutes. Tested on virtual time only |
 
 Two further faults showed:
 
