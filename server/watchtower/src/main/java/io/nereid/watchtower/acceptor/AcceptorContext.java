@@ -20,6 +20,7 @@ record AcceptorContext(
     BlockVerifier verifier,
     Incarnations incarnations,
     HistoryFeed feed,
+    CatchUpBudget catchUp,
     LongConsumer syncTimer) {
   List<NodeId> listPeers(int zone) {
     return topology.getWatchtowers(zone).stream()

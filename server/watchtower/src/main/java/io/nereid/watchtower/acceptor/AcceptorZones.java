@@ -43,7 +43,7 @@ final class AcceptorZones {
     BlockInbox.Budget inboxBudget = new BlockInbox.Budget();
     for (int zone : context.topology().listAssignedZones(network.getLocalNode())) {
       ZoneStore store = new ZoneStore(context, zone, inboxBudget);
-      ZoneRepair repair = new ZoneRepair(context, store);
+      ZoneRepair repair = new ZoneRepair(context, store, zones.size());
       zones.put(
           zone,
           new AssignedZone(
@@ -202,6 +202,7 @@ final class AcceptorZones {
           assigned.lastBlocks.tick();
           context.feed().markChanged(zone); // Parts of its state follow from timeouts.
         });
+    context.catchUp().startRequests();
     if (context.incarnations().hasNumber()) {
       sharedZones.forEach(this::sendHeartbeat);
     }

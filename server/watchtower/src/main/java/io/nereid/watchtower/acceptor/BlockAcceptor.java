@@ -56,6 +56,7 @@ public final class BlockAcceptor {
                 new BlockVerifier(loop, topology.getZoneCount()),
                 new Incarnations(loop, numberFile, topology, network.getLocalNode(), keyGeneration),
                 feed,
+                new CatchUpBudget(feed),
                 metrics.registerTimer(
                     "nereid_watchtower_store_seconds",
                     "Time from the arrival of a leader's block until it is checked and synced.")));

@@ -57,7 +57,10 @@ final class BlockInbox {
     boolean hasCapacity =
         height == chain.getLastHeight() + 1
             || (contiguous ? usedBytes < maxBytes : usedBytes + byteCount < maxBytes / GAP_DIVISOR);
-    if (!hasCapacity || slots.containsKey(height)) {
+    long lastHeight = Math.max(chain.getLastHeight(), slots.isEmpty() ? 0 : slots.lastKey());
+    if (!hasCapacity
+        || height - lastHeight > WatchtowerLimits.MAX_INBOX_GAP_BLOCKS
+        || slots.containsKey(height)) {
       return null;
     }
     Slot slot = new Slot(height, byteCount, source);

@@ -38,6 +38,7 @@ final class HistoryFeed {
   private final BitSet changedZones = new BitSet();
   private List<LogEvent> events = new ArrayList<>();
   private List<Consumer<History>> tasks = new ArrayList<>();
+  private long addedBytes;
   private long queuedBytes;
   private volatile long inFlightBytes;
   private boolean isScheduled;
@@ -63,9 +64,15 @@ final class HistoryFeed {
     return queuedBytes + inFlightBytes;
   }
 
+  /** Returns the size of all blocks that were ever added. */
+  long getAddedBytes() {
+    return addedBytes;
+  }
+
   void addEvent(LogEvent event) {
     events.add(event);
     if (event instanceof LogEvent.BlockReleased(StoredBlock stored)) {
+      addedBytes += stored.block().payload().size();
       queuedBytes += stored.block().payload().size();
       changedZones.set(stored.block().proven().getHeader().zone());
     }

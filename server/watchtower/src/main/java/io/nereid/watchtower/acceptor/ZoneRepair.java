@@ -20,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Copies the blocks that follow one zone's chain from peers, one batch at a time, and serves
  * theirs. Released blocks that no peer offers come from the zone's replicas.
  */
-final class ZoneRepair {
+final class ZoneRepair implements CatchUpBudget.Requester {
   /** A block that a peer reported fewer ticks ago is probably still in flight from the leader. */
   private static final int GRACE_TICKS = 2;
 
-  private final AcceptorContext context;
+  private static final int INITIAL_BLOCK_BYTES = 8 << 10;
 
+  private final AcceptorContext context;
   private final ZoneStore zoneStore;
   private final StandingTracker tracker;
   private final ZoneChain chain;
@@ -42,6 +43,13 @@ final class ZoneRepair {
   private long requestNanos;
   private long timeoutNanos = WatchtowerLimits.MIN_CATCH_UP_TIMEOUT.toNanos();
   private int peerIndex;
+
+  /** The part of the selected peer's budget that the request holds. */
+  private long reservedBytes;
+
+  /** The mean of the last answer, from which the next one's size is estimated. */
+  private int meanBlockBytes = INITIAL_BLOCK_BYTES;
+
   private long repairedCount;
   private long leaderReleasedHeight;
   private boolean backfilling;
@@ -51,9 +59,9 @@ final class ZoneRepair {
 
   private long nextBackfillNanos;
 
-  ZoneRepair(AcceptorContext context, ZoneStore zoneStore) {
+  /** Consecutive values of {@code zoneIndex} start at different peers, which share the work. */
+  ZoneRepair(AcceptorContext context, ZoneStore zoneStore, int zoneIndex) {
     this.context = context;
-
     this.lastSuppliedNanos = getNanos();
     this.nextBackfillNanos = lastSuppliedNanos;
     this.zoneStore = zoneStore;
@@ -62,6 +70,7 @@ final class ZoneRepair {
     this.inbox = zoneStore.getInbox();
     this.peers = context.listPeers(chain.getZone());
     this.offeredHeights = new long[peers.size()];
+    this.peerIndex = zoneIndex % Math.max(1, peers.size());
     zoneStore.addSyncListener(this::requestMissingBlocks);
   }
 
@@ -99,6 +108,9 @@ final class ZoneRepair {
     if (offerHistory.size() > GRACE_TICKS + 1) {
       offerHistory.removeFirst();
     }
+    if (getNanos() - requestNanos >= WatchtowerLimits.MAX_RESERVATION_TIME.toNanos()) {
+      endReservation();
+    }
     if (request != null && getNanos() - requestNanos > timeoutNanos) {
       // The peer is tried again after its next heartbeat.
       offeredHeights[peerIndex] = 0;
@@ -108,7 +120,9 @@ final class ZoneRepair {
     }
     if (request == null && zoneStore.takeForkSuspicion()) {
       selectNextPeer();
-      sendRequest(chain.getReleasedHeight() + 1, chain.getLastHeight());
+      if (selectOfferingPeer(chain.getReleasedHeight() + 1)) {
+        sendRequest(chain.getReleasedHeight() + 1, chain.getLastHeight());
+      }
     }
     requestMissingBlocks();
     backfillFromReplicas();
@@ -156,24 +170,59 @@ final class ZoneRepair {
   }
 
   private void requestMissingBlocks() {
-    long fromHeight = inbox.getFirstMissingHeight();
-    if (request == null && fromHeight <= offerHistory.getFirst() && inbox.hasRepairCapacity()) {
-      sendRequest(fromHeight, inbox.getLastMissingHeight());
+    if (isRequestDue() && context.catchUp().addRequester(this)) {
+      context.catchUp().startRequests();
     }
+  }
+
+  private boolean isRequestDue() {
+    return request == null
+        && inbox.getFirstMissingHeight() <= offerHistory.getFirst()
+        && inbox.hasRepairCapacity();
+  }
+
+  @Override
+  public boolean tryRequestBlocks() {
+    if (isRequestDue() && selectOfferingPeer(inbox.getFirstMissingHeight())) {
+      if (!context.catchUp().hasCapacity(peers.get(peerIndex))) {
+        return false;
+      }
+      sendRequest(inbox.getFirstMissingHeight(), inbox.getLastMissingHeight());
+    }
+    return true;
+  }
+
+  /** Returns false if no peer offers block {@code height}. */
+  private boolean selectOfferingPeer(long height) {
+    for (int i = 0; i < peers.size(); i++) {
+      if (offeredHeights[peerIndex] >= height) {
+        return true;
+      }
+      selectNextPeer();
+    }
+    return false;
   }
 
   private void sendRequest(long fromHeight, long toHeight) {
     if (tracker.getFence() == null || fromHeight > toHeight) {
       return;
     }
-    for (int i = 0; i < peers.size(); i++) {
-      if (offeredHeights[peerIndex] >= fromHeight) {
-        request = new RepairRequest(chain.getZone(), tracker.getGeneration(), fromHeight, toHeight);
-        requestNanos = getNanos();
-        context.network().send(peers.get(peerIndex), PeerTopics.REPAIR_REQUESTS, request);
-        return;
-      }
-      selectNextPeer();
+    long blockCount =
+        Math.min(
+            Math.min(toHeight, offeredHeights[peerIndex]) - fromHeight + 1,
+            WatchtowerLimits.MAX_BATCH_BLOCKS);
+    reservedBytes = Math.min(blockCount * meanBlockBytes, WatchtowerLimits.MAX_BATCH_BYTES);
+    context.catchUp().addRequestedBytes(peers.get(peerIndex), reservedBytes);
+    request = new RepairRequest(chain.getZone(), tracker.getGeneration(), fromHeight, toHeight);
+    requestNanos = getNanos();
+    context.network().send(peers.get(peerIndex), PeerTopics.REPAIR_REQUESTS, request);
+  }
+
+  /** Must precede the selection of another peer. */
+  private void endReservation() {
+    if (reservedBytes > 0) {
+      context.catchUp().addRequestedBytes(peers.get(peerIndex), -reservedBytes);
+      reservedBytes = 0;
     }
   }
 
@@ -186,6 +235,7 @@ final class ZoneRepair {
       return;
     }
     request = null;
+    endReservation();
     timeoutNanos =
         Math.max(WatchtowerLimits.MIN_CATCH_UP_TIMEOUT.toNanos(), 4 * (getNanos() - requestNanos));
     ZoneFence fence = tracker.getFence();
@@ -194,6 +244,8 @@ final class ZoneRepair {
     }
 
     long priorMissingHeight = inbox.getFirstMissingHeight();
+    meanBlockBytes =
+        (int) response.blocks().stream().mapToInt(Bytes::size).average().orElse(meanBlockBytes);
     for (Bytes payload : response.blocks()) {
       SignedHeader signed = DecodedBlock.findZoneHeader(payload.array(), chain.getZone());
       if (signed == null) {
@@ -204,10 +256,11 @@ final class ZoneRepair {
       repairedCount++;
     }
     if (inbox.getFirstMissingHeight() > priorMissingHeight) {
-      requestMissingBlocks();
+      context.catchUp().addRequester(this);
     } else {
       selectNextPeer();
     }
+    context.catchUp().startRequests();
   }
 
   void serveRequest(NodeId peer, RepairRequest received) {

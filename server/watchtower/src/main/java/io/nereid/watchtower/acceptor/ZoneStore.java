@@ -205,6 +205,9 @@ final class ZoneStore {
       Slot slot = inbox.reserveSlot(header.height(), payload.length, source);
       if (slot != null) {
         slot.arrivalNanos = context.loop().nanoTime();
+        if (source != Source.LEADER) {
+          context.catchUp().addCopiedBlock(slot.byteCount);
+        }
         context.verifier().verify(payload, key, block -> fillSlot(slot, block));
       }
     }
@@ -229,6 +232,9 @@ final class ZoneStore {
       inbox.removeSlot(slot);
     }
     appendBlocks();
+    if (slot.source != Source.LEADER) {
+      context.catchUp().finishVerification(slot.byteCount);
+    }
   }
 
   /** Appends the verified blocks that follow the chain, while there is room. */
@@ -248,7 +254,6 @@ final class ZoneStore {
     }
     BlockId last = chain.getLastId();
     if (!last.equals(priorLast)) {
-
       log.flush(
           () -> {
             if (first.source == Source.LEADER) {

@@ -33,6 +33,9 @@ public final class WatchtowerLimits {
   /** What a zone may use even if the others have filled the total. */
   public static final long MIN_ZONE_INBOX_BYTES = 1 << 20;
 
+  /** A block behind a longer gap is dropped and copied later, instead of waiting in the heap. */
+  public static final int MAX_INBOX_GAP_BLOCKS = 256;
+
   /** A zone's unreleased blocks stay in the heap, and a stolen key can sign any number. */
   public static final long MAX_UNRELEASED_BYTES = 64 << 20;
 
@@ -78,6 +81,21 @@ public final class WatchtowerLimits {
 
   /** Bounds one answer, which delays the heartbeats on its connection. */
   public static final long MAX_BATCH_BYTES = 2 << 20;
+
+  /** The estimated answers that one peer owes: one batch, so that a catch-up takes one thread. */
+  public static final long MAX_REQUESTED_BYTES = MAX_BATCH_BYTES;
+
+  /**
+   * A request then stops counting toward {@link #MAX_REQUESTED_BYTES}, so that a silent peer or a
+   * distant archive does not hold the other zones up. Below {@link #MIN_CATCH_UP_TIMEOUT}.
+   */
+  public static final Duration MAX_RESERVATION_TIME = Duration.ofMillis(100);
+
+  /**
+   * No more blocks are requested while this much of the copied ones is not indexed. That is about
+   * 0.1 s of history's loop, for which its reads and connections wait.
+   */
+  public static final long MAX_COPIED_BYTES = 4 << 20;
 
   /** After this, the other peer is asked. It doubles with each miss, for a slow disk or link. */
   public static final Duration MIN_CATCH_UP_TIMEOUT = Duration.ofMillis(500);
