@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compact encoding of a page, which docs/protocol.md defines. It rewrites the canonical one
@@ -191,7 +192,7 @@ public final class CompactPage<P> {
       return isPresent;
     }
 
-    private void copyBytes(int length) {
+    void copyBytes(int length) {
       out.writeRaw(in.readRaw(length));
     }
 
@@ -207,15 +208,55 @@ public final class CompactPage<P> {
     }
   }
 
+  /** A range of a canonical page. It is comparable, which bounds the cost of collisions. */
+  private static final class SharedValue implements Comparable<SharedValue> {
+    private final byte[] page;
+    private final int start;
+    private final int end;
+    private final int hash;
+
+    SharedValue(byte[] page, int start, int end) {
+      this.page = page;
+      this.start = start;
+      this.end = end;
+      // A hash, a key and a signed header each end with random bytes.
+      this.hash =
+          end - start < Integer.BYTES ? 0 : ByteBuffer.wrap(page).getInt(end - Integer.BYTES);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof SharedValue value && compareTo(value) == 0;
+    }
+
+    @Override
+    public int compareTo(SharedValue other) {
+      return Arrays.compare(page, start, end, other.page, other.start, other.end);
+    }
+  }
+
   private static final class Compressor extends Transcoder {
+    /** Holds the values of one record without growing. */
+    private static final int INITIAL_CAPACITY = 64;
+
     private final byte[] canonical;
 
-    /** The numbers of the values so far. The keys are comparable, which bounds collisions' cost. */
-    private final Map<ByteBuffer, Integer> numbers = new HashMap<>();
+    /** The numbers of the values so far. */
+    private final Map<SharedValue, Integer> numbers = new HashMap<>(INITIAL_CAPACITY);
 
     Compressor(byte[] canonical, Encoder out) {
       super(new Decoder(canonical), out);
       this.canonical = canonical;
+    }
+
+    @Override
+    void copyBytes(int length) {
+      out.writeRaw(canonical, in.skip(length), length);
     }
 
     @Override
@@ -230,8 +271,9 @@ public final class CompactPage<P> {
 
     @Override
     void shareValue(int length, Runnable copier) {
-      ByteBuffer value =
-          ByteBuffer.wrap(canonical, in.position(), Math.min(length, in.remaining()));
+      SharedValue value =
+          new SharedValue(
+              canonical, in.position(), in.position() + Math.min(length, in.remaining()));
       int number = numbers.getOrDefault(value, 0);
       int digitCount = (Integer.SIZE - Integer.numberOfLeadingZeros(number) + 7) / Byte.SIZE;
       out.writeByte(digitCount);
