@@ -71,6 +71,7 @@ Each entry records one decision: the problem, the options that were tried with t
 | [archive](archive.md) | Old history goes into compressed packs by zone and height, which watchtowers share without coordination |
 | [file-repair](file-repair.md) | Each file carries its identity, and a damaged one is repaired from the peers |
 | [idle-zones](idle-zones.md) | Idle zones keep their checkpoints, but no longer send or store unchanged books |
+| [catch-up](catch-up.md) | How a returning watchtower's copying is paced |
 | [watchtower-cost](watchtower-cost.md) | What a payment costs a watchtower with 48 lightly loaded zones, and how that grows with the history |
 | [stolen-keys](stolen-keys.md) | A table of each channel's highest sequence finds two successors of one state |
 

@@ -95,3 +95,23 @@ The hosts differed, and the changes were not measured alone. The first run had n
 the log grew by 47 MB/s, and the copies took 42% of the archiving's CPU. With a log that is longer than that interval, the estimate is 33 MB/s. That was not measured.
 
 **At 83,000 a second** without an archive, the three zone servers completed about 55,000. The watchtowers then took 1.0 to 1.8 cores, and 1.3 and 1.5 GiB. The third lost 2.1 cores to other tenants, lagged, and took 3.4 GiB. So 83,000 remains unmeasured, and would take 1.5 to 2.7 cores by estimate.
+
+### Where the archiving's time goes
+
+The guess after a [longer run](where-the-time-goes.md#other-loads) was that two threads wait for their uploads. But a trim that is behind has four, and it needs about as many cores as that run's machines had left.
+`StoreBenchmark` with `-Darchives=true` stores 6,000 payments a second in 16 zones, and archives to a directory. Each row is one profile, on four shared cores:
+
+| A channel pays every | The log holds | CPU a payment and watchtower | Finding the chains' last entries | Writing, reading back and comparing |
+| --- | --- | --- | --- | --- |
+| 3 s | 17 s, in few index files | About 35 µs | 15% | 59% |
+| 6 s | 22 s, in about 65 flushes | About 50 µs | 38% | 40% |
+| 107 s, so that most states stay local | 17 s | About 100 µs on the first watchtower | 43% | 23% |
+
+So 30,000 payments a second need 1 to 3 cores of each watchtower, beside the 1.5 that storing them takes. More threads were not tried.
+
+A chain's last entry was searched from the newest index file on, although any successor decides the question, and the largest file most likely has one.
+
+| Search | Share of the archiving's CPU | Verdict |
+| --- | --- | --- |
+| From the oldest file that overlaps the log | 21% instead of 15% in the first row | Rejected: that file may end before the entry |
+| From the oldest file that ends after the trimmed segment | 27% instead of 38% in the second row, and 12% fewer samples in all | Adopted. The first row was not run again, and may be slower |

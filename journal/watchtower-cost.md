@@ -55,4 +55,19 @@ between each leader and its watchtowers and a new field in three messages, so it
 
 So the CPU no longer grew. In run 1 the watchtowers wrote 6.5 KB a payment, against 5.4 before, and a block took 1.5 to 2.6 ms from its arrival to its sync.
 **The memory is not flat.** A returning watchtower's catch-up filled its heap, and the process had not given that back two runs later. The queues of a catch-up hold 96 MiB of blocks, which take about seven times that once decoded.
-Smaller queues, and a shorter `ZUncommitDelay` than 300 s, were not tried.
+The catch-up is now [paced](catch-up.md).
+
+## The profile of d1e386f0
+
+At full size the median watchtower took 0.90 cores for 10,000 payments a second: history's loop 0.30, the acceptor's 0.27, the reads and index files 0.19, the syncs 0.12 and the collector 0.07. One machine's 1,830 samples were read by a model.
+
+| Thread | Its largest parts |
+| --- | --- |
+| History's loop | The index 32%, the state cache 29%, the totals and conflict checks 15% |
+| The acceptor's loop | Decoding and hashing 28%, signatures 19%, the books 12%, packing 10% |
+| Blocking threads | Pages 63%, index files 21%, totals 12% |
+
+No method took over 7% of its thread. One was needless: the state cache's compact encoding hashed each shared value twice, byte by byte, for 5% of history's loop.
+With a hash of four bytes, one state's encoding takes 2.2, 2.5 and 2.3 µs instead of 4.6, 4.8 and 3.6, in alternating runs of a loop. That is about 1% of the watchtowers' CPU.
+
+**The targets of CPU and bytes stay missed.** The acceptor and its syncs alone take 117 µs for three watchtowers. Three logs store 3.3 KB a payment and the state cache 0.9, so the bytes need a second design too.
