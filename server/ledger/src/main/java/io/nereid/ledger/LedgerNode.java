@@ -95,6 +95,11 @@ public final class LedgerNode {
     configureLeader();
   }
 
+  /** Returns the newest head in this copy's files, which an earlier process may have stored. */
+  public @Nullable LedgerHead findHead() {
+    return chain.getHead();
+  }
+
   /** Passes each head that this copy has stored to {@code listener}, in any role. */
   public void addHeadListener(Consumer<LedgerHead> listener) {
     chain.addListener(listener);

@@ -331,12 +331,18 @@ public final class SimulatedCluster {
     LedgerNode ledger =
         LedgerNode.start(
             env, genesis, installed, ledgerKey, getFallbackWindow(node), LEDGER_OPTIONS);
+    // The previous process may have stopped between the write of a head and its listeners.
+    Optional.ofNullable(ledger.findHead()).ifPresent(this::recordSeal);
     ledger.addHeadListener(
         head -> {
-          hasSignedSeal |= IntStream.range(0, head.getZoneCount()).anyMatch(head::isSealed);
+          recordSeal(head);
           ledgerHeadListener.accept(node, head);
         });
     ledgerNodes.put(node, ledger);
+  }
+
+  private void recordSeal(LedgerHead head) {
+    hasSignedSeal |= IntStream.range(0, head.getZoneCount()).anyMatch(head::isSealed);
   }
 
   /** Returns whether any copy of the ledger has signed a head in which a zone is sealed. */
