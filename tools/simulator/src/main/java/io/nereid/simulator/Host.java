@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated machine. Its drive and wall clock outlive the processes that run on it. */
 public final class Host {
+  public static final Duration DEFAULT_MAX_WORKER_DELAY = Duration.ofNanos(100_000);
+
   /** The wall-clock time at which every simulation starts, on a host without skew. */
   public static final long START_TIME_MILLIS = 1_800_000_000_000L;
 
@@ -33,6 +35,7 @@ public final class Host {
   private @Nullable Long nanoTimeOrigin;
   private boolean isHeapAboveTarget;
   private Duration executorDelay = Duration.ZERO;
+  private Duration maxWorkerDelay = DEFAULT_MAX_WORKER_DELAY;
 
   Host(
       Simulation simulation,
@@ -83,6 +86,15 @@ public final class Host {
   /** Sets the delay of the next tasks of {@link #createDelayedExecutor}. */
   public void setExecutorDelay(Duration delay) {
     executorDelay = delay;
+  }
+
+  /** Sets the bound of the random delay before a worker's task, and of that before its callback. */
+  public void setMaxWorkerDelay(Duration delay) {
+    maxWorkerDelay = delay;
+  }
+
+  Duration getMaxWorkerDelay() {
+    return maxWorkerDelay;
   }
 
   public HttpClient getHttpClient() {

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** One run of a host, from a start to a crash: its event loop and all else that dies with it. */
 final class SimulatedProcess implements EventLoop {
   private static final int WORKER_COUNT = 2;
-  private static final long MAX_COMPUTE_NANOS = 100_000;
   private static final int MAX_OPERATIONS_BEFORE_KILL = 8;
 
   /** A task that waits for its time, and then for the process to be resumed. */
@@ -112,11 +111,12 @@ final class SimulatedProcess implements EventLoop {
 
   @Override
   public <T> void compute(Supplier<T> work, Consumer<T> callback) {
+    long maxDelayNanos = host.getMaxWorkerDelay().toNanos();
     scheduleNanos(
-        drawDelay(MAX_COMPUTE_NANOS),
+        drawDelay(maxDelayNanos),
         () -> {
           T result = work.get();
-          scheduleNanos(drawDelay(MAX_COMPUTE_NANOS), () -> callback.accept(result));
+          scheduleNanos(drawDelay(maxDelayNanos), () -> callback.accept(result));
         });
   }
 

@@ -23,6 +23,8 @@ public enum Fault {
   TOPIC_LOSS,
   /** Every link drops, delays, duplicates and reorders messages. */
   UNRELIABLE_NETWORK,
+  /** Each task of a host's worker threads, and its callback, waits for a random time. */
+  SLOW_WORKERS,
   SLOW_DISK,
   FULL_DISK,
   EMPTY_DISK,

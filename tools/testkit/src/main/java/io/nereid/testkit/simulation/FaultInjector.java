@@ -36,6 +36,7 @@ final class FaultInjector {
 
   private static final int MAX_CALL_LAG_MILLIS = 1_000;
   private static final int MAX_HISTORY_LAG_MILLIS = 1_000;
+  private static final int MAX_WORKER_LAG_MILLIS = 300;
 
   private final RunContext context;
   private final Supervisor supervisor;
@@ -99,6 +100,7 @@ final class FaultInjector {
       case ZONE_PARTITION -> partitionZone(zone);
       case TOPIC_LOSS -> dropTopic();
       case UNRELIABLE_NETWORK -> degradeNetwork();
+      case SLOW_WORKERS -> slowWorkers(host);
       case SLOW_DISK -> slowDisk(host);
       case FULL_DISK -> fillDisk(host);
       case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, BAD_FILE -> loseDisk(fault, host);
@@ -320,6 +322,13 @@ final class FaultInjector {
         Fault.UNRELIABLE_NETWORK,
         conditions,
         () -> network.setConditions(context.scenario().network()));
+  }
+
+  /** Their results also arrive in another order than the tasks were submitted in. */
+  private void slowWorkers(Host host) {
+    host.setMaxWorkerDelay(Duration.ofMillis(random.nextInt(1, MAX_WORKER_LAG_MILLIS)));
+    scheduleEnd(
+        Fault.SLOW_WORKERS, host, () -> host.setMaxWorkerDelay(Host.DEFAULT_MAX_WORKER_DELAY));
   }
 
   private void slowDisk(Host host) {
