@@ -16,7 +16,6 @@ import io.nereid.runtime.net.NodeId;
 import io.nereid.simulator.DiskImage;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
-import io.nereid.simulator.SimulationFailure;
 import io.nereid.testkit.check.HistoryChecker;
 import io.nereid.testkit.check.probe.FinalReads;
 import io.nereid.testkit.check.probe.LedgerProbe;
@@ -153,7 +152,7 @@ public final class SimulationRun {
           new StreamMonitor(context, probes, context.drawElement(wallets.listChannels()));
       runFaultPhase(injectFaults);
       runHealedPhase(streams);
-    } catch (RuntimeException | SimulationFailure e) {
+    } catch (RuntimeException | AssertionError e) {
       StringWriter stackTrace = new StringWriter();
       e.printStackTrace(new PrintWriter(stackTrace));
       context.traceEvent(stackTrace.toString());
