@@ -24,29 +24,12 @@ import org.jspecify.annotations.Nullable;
  * was refused as overloaded. Owned by the core loop.
  */
 final class Backend {
-  /** A call counts 1, and 1 more for each KiB of its arguments. */
-  private static final int MAX_OPEN_WEIGHT = 32_768;
 
   /**
    * @param retryInterval the time between two attempts of one request
    * @param timeout the silence after which a request fails
    */
-  record Timing(Duration retryInterval, Duration timeout) {
-    /** The timeout is below a wallet's, so that its connection survives. */
-    static final Timing ZONE = new Timing(Duration.ofMillis(250), Duration.ofSeconds(4));
-
-    static final Timing WATCHTOWERS = new Timing(Duration.ofSeconds(1), Duration.ofSeconds(4));
-
-    static final Timing BRIEF = new Timing(Duration.ofSeconds(1), Duration.ofMillis(500));
-
-    /** For a request that any node answers from memory, and behind which others wait. */
-    static final Timing ANY_NODE = new Timing(Duration.ofMillis(100), Duration.ofMillis(500));
-
-    static final Timing LEDGER = new Timing(Duration.ofSeconds(1), Duration.ofSeconds(30));
-
-    /** For a request that may wait for a ledger block. */
-    static final Timing LONG = new Timing(Duration.ofSeconds(3), Duration.ofSeconds(30));
-  }
+  record Timing(Duration retryInterval, Duration timeout) {}
 
   private final String name;
   private final EventLoop loop;
@@ -76,16 +59,16 @@ final class Backend {
         ApiError.ofRetryable(
             ErrorCode.UNAVAILABLE,
             name + " did not answer within " + timing.timeout.toMillis() + " ms",
-            200);
+            GatewayLimits.TIMEOUT_RETRY_AFTER_MILLIS);
     this.preferredIndex = loop.getRandom().nextInt(nodes.size());
   }
 
   /** Runs {@code operation} with its encoded {@code arguments}, and replies its encoded result. */
   void call(Operation<?, ?> operation, Bytes arguments, Reply<Bytes> reply) {
     int weight = 1 + arguments.size() / 1_024;
-    if (openWeight + weight > MAX_OPEN_WEIGHT) {
+    if (openWeight + weight > GatewayLimits.MAX_OPEN_WEIGHT) {
       reply.fail(
-          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many requests await " + name, 500));
+          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many requests await " + name, GatewayLimits.FULL_RETRY_AFTER_MILLIS));
       return;
     }
     openWeight += weight;

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
  * by the core loop.
  */
 final class Backends {
-  private static final Duration TICK_PERIOD = Duration.ofMillis(100);
 
   /** The nodes that answer for one zone. */
   record Zone(
@@ -51,10 +50,10 @@ final class Backends {
     this.calls = new Calls(env, this::onNotice);
     this.pages = new PageReader(env, topology);
     List<NodeId> pool = topology.listNames(NodeId.Role.WATCHTOWER);
-    ledger = add("the ledger", env.network().listLedgerNodes(), 0, Backend.Timing.LEDGER);
-    ledgerHead = add("the ledger", env.network().listLedgerNodes(), 0, Backend.Timing.BRIEF);
-    ledgerFollowers = add("the watchtowers", pool, 0, Backend.Timing.ANY_NODE);
-    watchtowers = add("the watchtowers", pool, 0, Backend.Timing.LONG);
+    ledger = add("the ledger", env.network().listLedgerNodes(), 0, GatewayLimits.LEDGER_TIMING);
+    ledgerHead = add("the ledger", env.network().listLedgerNodes(), 0, GatewayLimits.BRIEF_TIMING);
+    ledgerFollowers = add("the watchtowers", pool, 0, GatewayLimits.ANY_NODE_TIMING);
+    watchtowers = add("the watchtowers", pool, 0, GatewayLimits.LONG_TIMING);
     newestTopology = topology;
     zones =
         IntStream.range(0, topology.getZoneCount())
@@ -62,7 +61,7 @@ final class Backends {
             .toList();
     followTopology(env.network().getTopology(topology));
     loop.scheduleRepeating(
-        TICK_PERIOD,
+        GatewayLimits.TICK_PERIOD,
         () -> {
           List<NodeId> ledgerNodes = env.network().listLedgerNodes();
           ledger.addNodes(ledgerNodes);
@@ -117,16 +116,16 @@ final class Backends {
   private Zone createZone(Topology topology, int zone) {
     List<GroupSession> candidates = listSessions(zone);
     GroupSession group = candidates.getFirst();
-    Backend replicas = add("zone " + zone, group.listReplicas(), zone, Backend.Timing.ZONE);
+    Backend replicas = add("zone " + zone, group.listReplicas(), zone, GatewayLimits.ZONE_TIMING);
     ZoneLeader leader = new ZoneLeader(replicas);
     List<NodeId> own = topology.getWatchtowers(zone);
     return new Zone(
         replicas,
         leader,
         new ZoneSession(zone, replicas, leader, group),
-        add("the watchtowers of zone " + zone, own, 0, Backend.Timing.WATCHTOWERS),
+        add("the watchtowers of zone " + zone, own, 0, GatewayLimits.WATCHTOWERS_TIMING),
         own.stream()
-            .map(node -> add(node.toString(), List.of(node), 0, Backend.Timing.WATCHTOWERS))
+            .map(node -> add(node.toString(), List.of(node), 0, GatewayLimits.WATCHTOWERS_TIMING))
             .toList());
   }
 

@@ -30,8 +30,6 @@ import java.util.List;
  * reads stay linearizable. Owned by that loop.
  */
 final class GatewayApi {
-  /** Each keep-alive costs two packets. The SDKs' timeout is 45 s, and nginx's 60 s. */
-  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(35);
 
   private static final List<String> OWN_PATHS =
       List.of(
@@ -58,7 +56,7 @@ final class GatewayApi {
     this.networkId = networkId;
     this.routes = new Routes(router, front, backends, readGuard);
     this.history = new HistoryRoutes(front, backends);
-    this.streams = new ChainStream.Context(front.getLoop(), KEEP_ALIVE_INTERVAL);
+    this.streams = new ChainStream.Context(front.getLoop(), GatewayLimits.KEEP_ALIVE_INTERVAL);
   }
 
   Router createRouter() {

@@ -63,7 +63,7 @@ final class GatewayStream implements ChainStream.Source {
     boolean isZoneAwaited = zone.leader().isStarting();
     startTimer =
         loop.schedule(
-            Backend.Timing.ZONE.timeout(),
+            GatewayLimits.ZONE_TIMING.timeout(),
             () -> {
               if (isZoneAwaited) {
                 scheduleStartTimeout(loop);
@@ -72,7 +72,7 @@ final class GatewayStream implements ChainStream.Source {
                     ApiError.ofRetryable(
                         ErrorCode.UNAVAILABLE,
                         "zone " + token.request().channel().zone() + " has no reachable leader",
-                        1_000));
+                        GatewayLimits.RETRY_AFTER_MILLIS));
               }
             });
   }

@@ -24,18 +24,10 @@ import org.jspecify.annotations.Nullable;
  * neither a lost message nor a new leader. Owned by the core loop.
  */
 final class GroupSession {
-  private static final int MAX_SUBSCRIPTIONS_PER_UPDATE = 4_096;
 
-  /** With a delegation. */
-  private static final int MAX_SUBSCRIPTION_BYTES = 400;
 
-  private static final long HEARTBEAT_NANOS = GatewayTopics.HEARTBEAT_PERIOD.toNanos();
 
-  /** After this long without a notice, or without an acknowledgement, a message was lost. */
-  private static final long SILENCE_NANOS = HEARTBEAT_NANOS * 5 / 2;
 
-  /** A held stream is answered within 8 s more, before its client gives up. */
-  private static final Duration MAX_START_TIME = Duration.ofSeconds(32);
 
   /** One stream. Its fields belong to the core loop. */
   static final class Subscriber {
@@ -83,7 +75,7 @@ final class GroupSession {
     this.replicas = replicas;
 
     this.nextHeartbeatTime = loop.nanoTime();
-    loop.schedule(MAX_START_TIME, () -> zones.values().forEach(ZoneLeader::endStart));
+    loop.schedule(GatewayLimits.MAX_START_TIME, () -> zones.values().forEach(ZoneLeader::endStart));
   }
 
   int countSubscribers() {
@@ -125,12 +117,12 @@ final class GroupSession {
   }
 
   void onTick() {
-    if (leader != null && loop.nanoTime() - noticeTime > SILENCE_NANOS) {
+    if (leader != null && loop.nanoTime() - noticeTime > GatewayLimits.LEADER_SILENCE_TIMEOUT.toNanos()) {
       leader = null;
       zones.values().forEach(ZoneLeader::forget);
     }
     if (loop.nanoTime() - nextHeartbeatTime >= 0) {
-      nextHeartbeatTime = loop.nanoTime() + HEARTBEAT_NANOS;
+      nextHeartbeatTime = loop.nanoTime() + GatewayTopics.HEARTBEAT_PERIOD.toNanos();
       sendUpdates();
       // A replica that started before this gateway was added does not know it yet, and a follower
       // learns that it would reach this gateway as the leader.
@@ -162,7 +154,7 @@ final class GroupSession {
       expectedSince = noticeTime;
     }
     boolean hasLeaderEndedSession = notice.session() == 0 && noticeCount > 0;
-    if (noticeTime - expectedSince > SILENCE_NANOS
+    if (noticeTime - expectedSince > GatewayLimits.LEADER_SILENCE_TIMEOUT.toNanos()
         || hasLeaderEndedSession
         || (isOwnSession && notice.index() > noticeCount)) {
       // Calls or results may have been lost too, and would otherwise wait for their timeout.
@@ -247,7 +239,7 @@ final class GroupSession {
     do {
       List<GatewayTopics.Subscription> added = new ArrayList<>();
       for (Iterator<Subscriber> remaining = unsent.iterator();
-          remaining.hasNext() && added.size() < MAX_SUBSCRIPTIONS_PER_UPDATE;
+          remaining.hasNext() && added.size() < GatewayLimits.MAX_SUBSCRIPTIONS_PER_UPDATE;
           remaining.remove()) {
         Subscriber next = remaining.next();
         added.add(
@@ -256,7 +248,7 @@ final class GroupSession {
       outbox.add(
           destination,
           new GatewayTopics.Update(session, updateCount++, added, removedIds),
-          added.size() * MAX_SUBSCRIPTION_BYTES + removedIds.size() * Long.BYTES,
+          added.size() * GatewayLimits.MAX_SUBSCRIPTION_BYTES + removedIds.size() * Long.BYTES,
           false);
       removedIds = new ArrayList<>();
     } while (!unsent.isEmpty());

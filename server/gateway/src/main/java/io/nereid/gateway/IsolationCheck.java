@@ -16,11 +16,7 @@ import org.jspecify.annotations.Nullable;
  * need them. Owned by the core loop.
  */
 final class IsolationCheck implements Reply<Bytes> {
-  private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A running zone files its books every 5 ledger blocks. */
-  private static final int MAX_BOOKS_AGE_BLOCKS = 15;
 
   private final EventLoop loop;
   private final Backends backends;
@@ -36,14 +32,14 @@ final class IsolationCheck implements Reply<Bytes> {
     this.loop = loop;
     this.backends = backends;
     reset();
-    loop.scheduleRepeating(PERIOD, this::onTick);
+    loop.scheduleRepeating(GatewayLimits.ISOLATION_CHECK_PERIOD, this::onTick);
   }
 
   @Nullable String findFailure() {
     long now = loop.nanoTime();
-    if (now - leaderNanos <= MAX_SILENCE_NANOS) {
+    if (now - leaderNanos <= GatewayLimits.MAX_ISOLATION_TIME.toNanos()) {
       return null;
-    } else if (now - ledgerNanos > MAX_SILENCE_NANOS) {
+    } else if (now - ledgerNanos > GatewayLimits.MAX_ISOLATION_TIME.toNanos()) {
       return "this gateway hears neither a zone's leader nor the ledger";
     }
     return isAnyZoneRunning ? "this gateway hears no leader, although a zone is running" : null;
@@ -60,7 +56,7 @@ final class IsolationCheck implements Reply<Bytes> {
     }
     ledgerNanos = loop.nanoTime();
     silentSinceHeight = Math.min(silentSinceHeight, head.getHeight());
-    long minHeight = Math.max(silentSinceHeight, head.getHeight() - MAX_BOOKS_AGE_BLOCKS);
+    long minHeight = Math.max(silentSinceHeight, head.getHeight() - GatewayLimits.MAX_BOOKS_AGE_BLOCKS);
     isAnyZoneRunning =
         head.summary().zones().stream().anyMatch(zone -> zone.booksLedgerHeight() > minHeight);
   }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * they report to the leader of the first zone that has one. Owned by the core loop.
  */
 final class LoadReporter {
-  private static final Duration REPORT_PERIOD = Duration.ofMillis(200);
 
   private final Backends backends;
   private final EdgeControl edge;
@@ -27,7 +26,7 @@ final class LoadReporter {
   static void start(EventLoop loop, Backends backends, EdgeControl edge) {
     LoadReporter reporter = new LoadReporter(backends, edge);
     backends.getCalls().setPeerLoadListener(reporter::receivePeerLoad);
-    loop.scheduleRepeating(REPORT_PERIOD, reporter::sendReport);
+    loop.scheduleRepeating(GatewayLimits.LOAD_REPORT_PERIOD, reporter::sendReport);
   }
 
   /** Sends nothing while this gateway has little load. */

@@ -6,6 +6,7 @@ import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.EventLoop;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
@@ -15,8 +16,6 @@ import java.util.function.ToLongFunction;
  * by a secret hash, so its memory is bounded and nobody can aim at another's slot. Thread-safe.
  */
 final class RateLimiter<T> {
-  private static final int SLOT_BITS = 18;
-  private static final long BURST_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final EventLoop clock;
   private final ToLongFunction<T> keyFunction;
@@ -26,7 +25,7 @@ final class RateLimiter<T> {
   private final LongAdder refusalCount = new LongAdder();
 
   /** By slot, the time at which its requests so far are paid for. */
-  private final AtomicLongArray dueTimes = new AtomicLongArray(1 << SLOT_BITS);
+  private final AtomicLongArray dueTimes = new AtomicLongArray(1 << GatewayLimits.RATE_SLOT_BITS);
 
   RateLimiter(EventLoop loop, int requestsPerSecond, ToLongFunction<T> keyFunction) {
     this.clock = loop;
@@ -38,22 +37,22 @@ final class RateLimiter<T> {
 
   /** Throws an {@link ApiException} if {@code subject} is above its rate, and returns its slot. */
   int requireWithinRate(T subject) {
-    int slot = (int) ((keyFunction.applyAsLong(subject) * multiplier) >>> (Long.SIZE - SLOT_BITS));
-    if (dueTimes.get(slot) - (clock.nanoTime() - startTime) >= BURST_NANOS) {
+    int slot = (int) ((keyFunction.applyAsLong(subject) * multiplier) >>> (Long.SIZE - GatewayLimits.RATE_SLOT_BITS));
+    if (dueTimes.get(slot) - (clock.nanoTime() - startTime) >= GatewayLimits.RATE_BURST.toNanos()) {
       refusalCount.increment();
       Object name = subject instanceof InetAddress address ? address.getHostAddress() : subject;
       throw new ApiException(
           ApiError.ofRetryable(
               ErrorCode.OVERLOADED,
               "%s is above its limit of %d requests a second".formatted(name, requestsPerSecond),
-              1_000));
+              GatewayLimits.RETRY_AFTER_MILLIS));
     }
     return slot;
   }
 
   void recordRequest(int slot) {
     long now = clock.nanoTime() - startTime;
-    dueTimes.updateAndGet(slot, due -> Math.max(due, now) + BURST_NANOS / requestsPerSecond);
+    dueTimes.updateAndGet(slot, due -> Math.max(due, now) + TimeUnit.SECONDS.toNanos(1) / requestsPerSecond);
   }
 
   long countRefusals() {

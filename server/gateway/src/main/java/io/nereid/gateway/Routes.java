@@ -15,8 +15,6 @@ import java.util.function.Supplier;
 
 /** Serves operations on one of a gateway's loops, by calling other nodes. Owned by that loop. */
 final class Routes {
-  /** Takes about 0.2 ms to parse. A larger body would delay the loop's payments. */
-  private static final int MAX_INLINE_BODY_BYTES = 16 << 10;
 
   /** Must complete {@code reply} with the encoded result, or throw an {@link ApiException}. */
   interface Handler<A> {
@@ -87,7 +85,7 @@ final class Routes {
                   reply.fail(Router.toApiError(e, request.path()));
                 }
               };
-          if (request.body().size() <= MAX_INLINE_BODY_BYTES) {
+          if (request.body().size() <= GatewayLimits.MAX_INLINE_BODY_BYTES) {
             start.accept(() -> route.parser().parse(request, path));
           } else {
             // The server's budget for bodies bounds these tasks.

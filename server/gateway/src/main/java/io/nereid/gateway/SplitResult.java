@@ -14,7 +14,6 @@ import java.util.List;
 final class SplitResult {
   /** Bounds the parts that one gateway holds. */
   static final class Budget {
-    private static final int MAX_BYTES = 256 << 20;
 
     private int usedBytes;
   }
@@ -42,7 +41,7 @@ final class SplitResult {
   }
 
   boolean tryAdd(Bytes piece) {
-    if (budget.usedBytes + piece.size() > Budget.MAX_BYTES) {
+    if (budget.usedBytes + piece.size() > GatewayLimits.MAX_SPLIT_RESULT_BYTES) {
       return false;
     }
     pieces.add(piece);

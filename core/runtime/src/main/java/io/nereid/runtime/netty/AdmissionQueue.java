@@ -15,23 +15,11 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class AdmissionQueue {
-  /** Handshakes that run together share a worker's wake-up and its caches. */
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(4);
 
-  /** How often a server that takes no connection is asked again. */
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
-  /** These may wait although the server is full, since it can evict idle connections for them. */
-  static final int MIN_WAITING_COUNT = 64;
 
-  /** The SDKs have given up by then. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
-  /** A server that stays backlogged still gets one connection this often. */
-  private static final Duration MAX_ADMISSION_INTERVAL = Duration.ofMillis(20);
 
-  /** No client gives up sooner. */
-  private static final Duration MIN_ABANDON_TIME = Duration.ofMillis(100);
 
   /** What serves the admitted connections. It is called on the listener's loop. */
   interface Server {
@@ -80,7 +68,7 @@ final class AdmissionQueue {
     this.shedder = shedder;
   }
 
-  /** While {@code isBatching}, connections are admitted once every {@link #BATCH_INTERVAL}. */
+  /** While {@code isBatching}, connections are admitted once every {@link EdgeLimits#ADMISSION_BATCH_INTERVAL}. */
   void setBatching(boolean isBatching) {
     this.isBatching = isBatching;
   }
@@ -113,7 +101,7 @@ final class AdmissionQueue {
     waiters.addLast(new Waiter(channel, loop.nanoTime()));
     resetExcess();
     if (isBatching) {
-      scheduleRound(BATCH_INTERVAL);
+      scheduleRound(EdgeLimits.ADMISSION_BATCH_INTERVAL);
     } else if (!isRoundScheduled) {
       runRound();
     }
@@ -123,7 +111,7 @@ final class AdmissionQueue {
     resetExcess(); // Another listener may have taken the descriptors.
     long now = loop.nanoTime();
     int admissibleCount = server.countAdmissible();
-    boolean isStarved = now - admissionTime >= MAX_ADMISSION_INTERVAL.toNanos();
+    boolean isStarved = now - admissionTime >= EdgeLimits.MAX_ADMISSION_INTERVAL.toNanos();
     admitNewest(Math.max(admissibleCount, isStarved ? 1 : 0), now);
     backlogStartTime = hasBacklog ? backlogStartTime : now;
     // Expiry does not end a backlog, or an overload would count as many short ones.
@@ -131,14 +119,14 @@ final class AdmissionQueue {
     removeExpired(now);
     if (hasBacklog) {
       // A timer that is due runs after the next poll, so established connections come first.
-      scheduleRound(admissibleCount > 0 ? Duration.ZERO : POLL_INTERVAL);
+      scheduleRound(admissibleCount > 0 ? Duration.ZERO : EdgeLimits.ADMISSION_POLL_INTERVAL);
     }
   }
 
   private void admitNewest(int maxCount, long now) {
     for (int count = 0; count < maxCount && !waiters.isEmpty(); count++) {
       Waiter newest = waiters.removeLast();
-      if (now - newest.acceptTime >= MIN_ABANDON_TIME.toNanos()
+      if (now - newest.acceptTime >= EdgeLimits.MIN_ABANDON_TIME.toNanos()
           && TcpOptions.isReset(newest.channel)) {
         newest.channel.unsafe().closeForcibly();
       } else {
@@ -155,7 +143,7 @@ final class AdmissionQueue {
       boolean isShed = policy != null && policy.tryExpire(waitNanos, now - backlogStartTime);
       if (isShed && policy != null && policy.havePeersCapacity()) {
         deflect(waiters.removeFirst().channel);
-      } else if (isShed || waitNanos > MAX_WAIT.toNanos()) {
+      } else if (isShed || waitNanos > EdgeLimits.MAX_ADMISSION_WAIT.toNanos()) {
         resetOldest(1);
       } else {
         return;
@@ -183,7 +171,7 @@ final class AdmissionQueue {
   }
 
   private void resetExcess() {
-    resetOldest(waiters.size() - Math.max(server.countFreeConnections(), MIN_WAITING_COUNT));
+    resetOldest(waiters.size() - Math.max(server.countFreeConnections(), EdgeLimits.MIN_WAITING_COUNT));
   }
 
   /** A reset tells the SDK to back off. */

@@ -29,30 +29,14 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class EdgeServer implements EdgeControl {
-  private static final int MAX_CONNECTIONS = 100_000;
 
-  /** Streams cannot take the last descriptors, which payers need. */
-  private static final double MAX_STREAM_SHARE = 0.9;
 
-  /** Holds the connections that arrive while the first loop stalls. The kernel may allow fewer. */
-  private static final int BACKLOG = 16_384;
 
-  /** In a surge, a lower limit would leave the excess in the kernel, where it delays everyone. */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 512;
 
-  /** A visit takes a loop 0.5 ms in all, so a full loop's iteration takes about 4 ms. */
-  private static final int ADMISSIONS_PER_ITERATION = 8;
 
-  /** For the stream listener, while visits wait. */
-  private static final int YIELDING_ADMISSIONS_PER_ITERATION = 2;
 
-  /** Above this, only as many pages are served as connections were admitted. */
-  private static final double BUSY_SATURATION = 0.85;
 
-  private static final int MAX_PAGE_CREDITS = 256;
 
-  /** A loop with less work would seldom find two connections in one round. */
-  private static final double MIN_BATCHING_UTILIZATION = 0.15;
 
   /** When the main listener refuses connections that it could still hold. */
   public enum Shedding {
@@ -84,8 +68,8 @@ public final class EdgeServer implements EdgeControl {
 
     this.balancer =
         new LoopBalancer(loops.stream().<LongSupplier>map(it -> it.loop::getBusyNanos).toList());
-    int maxConnections = Math.min(MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
-    int maxStreams = (int) (maxConnections * MAX_STREAM_SHARE);
+    int maxConnections = Math.min(EdgeLimits.MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
+    int maxStreams = (int) (maxConnections * EdgeLimits.MAX_STREAM_SHARE);
     AtomicInteger connectionCount = new AtomicInteger();
     Semaphore streamSlots = new Semaphore(maxStreams);
     IntFunction<List<NettyHttpServer>> createServers =
@@ -106,7 +90,7 @@ public final class EdgeServer implements EdgeControl {
     NettyHttpServer.shareIdleConnections(listServers());
     listServers().forEach(server -> server.setProxySources(proxySources));
     windowStartTime = firstLoop.nanoTime();
-    firstLoop.execute(() -> firstLoop.scheduleRepeating(LoopBalancer.WINDOW, this::endWindow));
+    firstLoop.execute(() -> firstLoop.scheduleRepeating(EdgeLimits.LOAD_WINDOW, this::endWindow));
   }
 
   /** Returns the bound address. Must be called from outside the loops. */
@@ -126,7 +110,7 @@ public final class EdgeServer implements EdgeControl {
   /** A visit's page belongs to admitted work, and its retries would cost more than serving it. */
   @Override
   public boolean tryAdmitPage() {
-    return balancer.getSaturation() < BUSY_SATURATION
+    return balancer.getSaturation() < EdgeLimits.BUSY_SATURATION
         || pageCredits.getAndUpdate(count -> Math.max(0, count - 1)) > 0;
   }
 
@@ -184,7 +168,7 @@ public final class EdgeServer implements EdgeControl {
     windowStartTime += windowNanos;
     balancer.endWindow(windowNanos);
     for (Listener listener : List.of(api, streams)) {
-      listener.queue.setBatching(balancer.getUtilization(0) >= MIN_BATCHING_UTILIZATION);
+      listener.queue.setBatching(balancer.getUtilization(0) >= EdgeLimits.MIN_BATCHING_UTILIZATION);
     }
     shedder.endWindow(windowNanos, windowStartTime);
   }
@@ -206,8 +190,8 @@ public final class EdgeServer implements EdgeControl {
       Channel bound =
           queue.listen(
               servers.getFirst().checkAddress(address),
-              BACKLOG,
-              new AcceptLimit(MAX_ACCEPTS_PER_ITERATION));
+              EdgeLimits.LISTEN_BACKLOG,
+              new AcceptLimit(EdgeLimits.MAX_ACCEPTS_PER_ITERATION));
       socket = bound;
       return (InetSocketAddress) bound.localAddress();
     }
@@ -215,7 +199,7 @@ public final class EdgeServer implements EdgeControl {
     @Override
     public void admit(Channel channel) {
       admittedCount.increment();
-      pageCredits.updateAndGet(count -> Math.min(MAX_PAGE_CREDITS, count + 1));
+      pageCredits.updateAndGet(count -> Math.min(EdgeLimits.MAX_PAGE_CREDITS, count + 1));
       int index = balancer.selectLoop(candidate -> countAdmissible(candidate) > 0);
       NettyEventLoop loop = loops.get(index).loop;
       pendingCounts.incrementAndGet(index);
@@ -236,7 +220,7 @@ public final class EdgeServer implements EdgeControl {
 
     private int countAdmissible(int index) {
       boolean isYielding = equals(streams) && api.queue.hasBacklog();
-      int limit = isYielding ? YIELDING_ADMISSIONS_PER_ITERATION : ADMISSIONS_PER_ITERATION;
+      int limit = isYielding ? EdgeLimits.YIELDING_ADMISSIONS_PER_ITERATION : EdgeLimits.ADMISSIONS_PER_ITERATION;
       return servers.get(index).isBacklogged() ? 0 : Math.max(0, limit - pendingCounts.get(index));
     }
 

@@ -12,14 +12,8 @@ import java.util.function.Supplier;
  * ms on them between two polls. A connection has at most one task here. Owned by the event loop.
  */
 final class HandshakeQueue implements ServerTlsContext.Offloader {
-  /** For so few, waking a worker would cost half as much again (journal/gateway-edge.md). */
-  static final int MAX_INLINE_COUNT = 2;
 
-  /** About 2 ms of work. */
-  private static final int MAX_BATCH_SIZE = 8;
 
-  /** Counts instead of timing, so that it needs no timer. About 10 ms of one worker. */
-  private static final int MAX_WAITING_PER_WORKER = 48;
 
   private final NettyEventLoop loop;
   private final int maxBatchCount;
@@ -50,7 +44,7 @@ final class HandshakeQueue implements ServerTlsContext.Offloader {
 
   private void runWaiting() {
     isRunScheduled = false;
-    if (waiting.size() > MAX_INLINE_COUNT) {
+    if (waiting.size() > EdgeLimits.MAX_INLINE_HANDSHAKES) {
       startBatches();
       return;
     }
@@ -61,15 +55,15 @@ final class HandshakeQueue implements ServerTlsContext.Offloader {
 
   private void startBatches() {
     // Another worker starts only for a full batch, since one that is awake has warm caches.
-    while (batchCount < maxBatchCount && waiting.size() >= (batchCount == 0 ? 1 : MAX_BATCH_SIZE)) {
+    while (batchCount < maxBatchCount && waiting.size() >= (batchCount == 0 ? 1 : EdgeLimits.MAX_HANDSHAKE_BATCH_SIZE)) {
       List<Supplier<Runnable>> batch = new ArrayList<>();
-      while (batch.size() < MAX_BATCH_SIZE && !waiting.isEmpty()) {
+      while (batch.size() < EdgeLimits.MAX_HANDSHAKE_BATCH_SIZE && !waiting.isEmpty()) {
         batch.add(waiting.remove());
       }
       batchCount++;
       loop.compute(() -> runBatch(batch), this::completeBatch);
     }
-    isBacklogged = waiting.size() > MAX_WAITING_PER_WORKER * maxBatchCount;
+    isBacklogged = waiting.size() > EdgeLimits.MAX_WAITING_HANDSHAKES_PER_WORKER * maxBatchCount;
   }
 
   private static List<Runnable> runBatch(List<Supplier<Runnable>> batch) {

@@ -12,21 +12,11 @@ import java.util.function.LongSupplier;
  * other can take.
  */
 final class LoopBalancer {
-  static final Duration WINDOW = Duration.ofMillis(100);
 
-  /** The weight of a window in the saturation, which so covers about the length of a visit. */
-  static final double SMOOTHING = 0.2;
 
-  /** Rarer connections may be few, long and busy, so they are spread over all loops. */
-  private static final int MIN_CONNECTIONS_PER_WINDOW = 10;
 
-  /** Its tasks are short, so at this load a loop still delays them by less than a millisecond. */
-  private static final double TARGET_UTILIZATION = 0.85;
 
-  /** A higher one would oscillate, since a visit's work follows its accept. */
-  private static final double CONTROL_GAIN = 0.25;
 
-  private static final double MIN_SHARE = 0.01;
 
   private final List<Loop> loops;
   private long windowConnectionCount;
@@ -49,7 +39,7 @@ final class LoopBalancer {
   }
 
   private int selectPreferredLoop() {
-    if (++windowConnectionCount <= MIN_CONNECTIONS_PER_WINDOW && isSpreading) {
+    if (++windowConnectionCount <= EdgeLimits.MIN_CONNECTIONS_PER_WINDOW && isSpreading) {
       nextIndex = (nextIndex + 1) % loops.size();
       return nextIndex;
     }
@@ -70,17 +60,17 @@ final class LoopBalancer {
     return loops.get(index).utilization;
   }
 
-  /** Must be called about every {@link #WINDOW}. */
+  /** Must be called about every {@link EdgeLimits#LOAD_WINDOW}. */
   void endWindow(long windowNanos) {
     loops.forEach(loop -> loop.measureUtilization(windowNanos));
     double mean = loops.stream().mapToDouble(loop -> loop.utilization).sum() / loops.size();
-    loops.forEach(loop -> loop.adjustShare(Math.max(TARGET_UTILIZATION, mean)));
+    loops.forEach(loop -> loop.adjustShare(Math.max(EdgeLimits.TARGET_LOOP_UTILIZATION, mean)));
     // A first loop that is full without new connections limits all others.
     double firstLoad = loops.getFirst().utilization * (1 - loops.getFirst().share);
     double previous = saturation;
-    saturation = previous + SMOOTHING * (Math.max(mean, firstLoad) - previous);
+    saturation = previous + EdgeLimits.LOAD_SMOOTHING * (Math.max(mean, firstLoad) - previous);
     isSpreading =
-        windowConnectionCount * WINDOW.toNanos() < MIN_CONNECTIONS_PER_WINDOW * windowNanos;
+        windowConnectionCount * EdgeLimits.LOAD_WINDOW.toNanos() < EdgeLimits.MIN_CONNECTIONS_PER_WINDOW * windowNanos;
     windowConnectionCount = 0;
   }
 
@@ -114,7 +104,7 @@ final class LoopBalancer {
 
     void adjustShare(double targetUtilization) {
       double error = 1 - utilization / targetUtilization;
-      share = Math.clamp(share * (1 + CONTROL_GAIN * error), MIN_SHARE, 1);
+      share = Math.clamp(share * (1 + EdgeLimits.LOOP_CONTROL_GAIN * error), EdgeLimits.MIN_LOOP_SHARE, 1);
     }
   }
 }

@@ -68,7 +68,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
   void resetsTheOldestConnectionsThatTheDescriptorsCannotHold() throws Exception {
     freeConnectionCount = 0;
 
-    connectTogether(3 * AdmissionQueue.MIN_WAITING_COUNT);
+    connectTogether(3 * EdgeLimits.MIN_WAITING_COUNT);
 
     assertThatThrownBy(clients.get(1).getInputStream()::read).isInstanceOf(SocketException.class);
     isBacklogged = false;
@@ -84,7 +84,7 @@ class AdmissionQueueTest implements AdmissionQueue.Server {
     LoadShedder shedder = new LoadShedder();
     for (int window = 0; window < 20; window++) {
       IntStream.range(0, 100).forEach(_ -> shedder.recordArrival());
-      shedder.endWindow(LoopBalancer.WINDOW.toNanos(), 0);
+      shedder.endWindow(EdgeLimits.LOAD_WINDOW.toNanos(), 0);
     }
     shedder.setPeerLoad(new EdgeLoad(1_000, arePeersFull), 0);
     queue.setShedder(shedder);

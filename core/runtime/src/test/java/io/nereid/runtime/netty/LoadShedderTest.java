@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadShedderTest {
-  private static final long WINDOW_NANOS = LoopBalancer.WINDOW.toNanos();
+  private static final long WINDOW_NANOS = EdgeLimits.LOAD_WINDOW.toNanos();
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final LoadShedder shedder = new LoadShedder();

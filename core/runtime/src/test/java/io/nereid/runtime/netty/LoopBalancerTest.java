@@ -62,7 +62,7 @@ class LoopBalancerTest {
    */
   private int[] offerLoad(int connectionCount, double load, double firstLoad) {
     int[] counts = new int[busyNanos.length];
-    long windowNanos = LoopBalancer.WINDOW.toNanos();
+    long windowNanos = EdgeLimits.LOAD_WINDOW.toNanos();
     for (int window = 0; window < 200; window++) {
       Arrays.fill(counts, 0);
       busyNanos[0] += (long) (firstLoad * windowNanos);
