@@ -84,6 +84,10 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
     }
     waitUntilHealthy();
     checkConsole();
+    // A JVM silently ignores an archive that does not match its collector.
+    assertThat(nodes.values())
+        .extracting(node -> Files.readString(Path.of("/proc/" + node.process().pid() + "/maps")))
+        .allMatch(maps -> maps.contains("/lib/classes-"), "maps a class archive");
     assertThat(
             Path.of("/proc/" + nodes.get(NodeId.LEDGER).process().pid() + "/fd")
                 .toFile()
@@ -150,6 +154,8 @@ class ReleaseArchiveIT extends ReleaseArchiveFixture {
     startProcess("sh -c", "kill -STOP " + replica.get("pid").intValue()).waitForOutput(0);
     List<ProcessHandle> children = dev.process().children().toList();
     assertThat(children).hasSizeGreaterThanOrEqualTo(7);
+    assertThat(Files.readString(Path.of("/proc/" + replica.get("pid").intValue() + "/maps")))
+        .contains("/lib/classes-");
     dev.process().destroyForcibly();
     // An exited process has no command line, even before it is reaped.
     while (children.stream().anyMatch(child -> child.info().command().isPresent())) {

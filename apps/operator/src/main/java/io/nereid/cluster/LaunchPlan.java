@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Prepares the files and the command line of each node of a local cluster. */
 final class LaunchPlan {
@@ -33,6 +34,7 @@ final class LaunchPlan {
   private static final String CLASS_PATH_VARIABLE = "NEREID_CLASS_PATH";
 
   private static final String CLASS_ARCHIVE_VARIABLE = "NEREID_CLASS_ARCHIVE";
+  private static final String ZGC_CLASS_ARCHIVE_VARIABLE = "NEREID_ZGC_CLASS_ARCHIVE";
 
   private LaunchPlan() {}
 
@@ -60,8 +62,9 @@ final class LaunchPlan {
         // Saves 14% of the CPU per payment (journal/payment-cost.md). Other JVMs reject it.
         command.add("-XX:+UseTransparentHugePages");
       }
-      command.add("@" + configDirectory.resolve(JvmOptions.FILE_NAME));
-      String classArchive = System.getenv(CLASS_ARCHIVE_VARIABLE);
+      Path optionsFile = configDirectory.resolve(JvmOptions.FILE_NAME);
+      command.add("@" + optionsFile);
+      String classArchive = findClassArchive(optionsFile);
       if (classArchive != null) {
         command.addAll(List.of("-XX:SharedArchiveFile=" + classArchive, "-Xlog:cds=off"));
       }
@@ -97,6 +100,12 @@ final class LaunchPlan {
               command));
     }
     return entries;
+  }
+
+  /** A JVM silently ignores the archive of another collector's object layout. */
+  private static @Nullable String findClassArchive(Path optionsFile) throws IOException {
+    boolean usesZgc = Files.readAllLines(optionsFile).contains("-XX:+UseZGC");
+    return System.getenv(usesZgc ? ZGC_CLASS_ARCHIVE_VARIABLE : CLASS_ARCHIVE_VARIABLE);
   }
 
   /** Returns {@code original} with other directories, which are its command's last arguments. */
