@@ -36,19 +36,21 @@ final class NodeProcess {
     long startTime = System.nanoTime();
     requireHeap(directories);
     HeapTarget.start();
+    NodeId.Role role = directories.getFirst().config().readSettings().name().role();
     ServerLatency latency =
-        directories.getFirst().config().readSettings().name().role() == NodeId.Role.ZONE
-            ? new ServerLatency(HostProbe.start())
-            : new ServerLatency();
+        role == NodeId.Role.ZONE ? new ServerLatency(HostProbe.start()) : new ServerLatency();
     List<HostedNode> nodes = new CopyOnWriteArrayList<>(startNodes(directories, latency));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNodes(nodes), "node-shutdown"));
     // Compiling the vector verifier would take CPU time from the log's replay and the elections.
     // The duration of the start shows how scarce that time is (journal/start-up.md).
-    nodes
-        .getFirst()
-        .schedule(
-            Duration.ofNanos(System.nanoTime() - startTime).multipliedBy(WARM_UP_DELAY_FACTOR),
-            Ed25519::startBatchWarmUp);
+    // A gateway verifies no batch.
+    if (role != NodeId.Role.GATEWAY) {
+      nodes
+          .getFirst()
+          .schedule(
+              Duration.ofNanos(System.nanoTime() - startTime).multipliedBy(WARM_UP_DELAY_FACTOR),
+              Ed25519::startBatchWarmUp);
+    }
     while (true) {
       Thread.sleep(RELOAD_PERIOD);
       nodes.forEach(HostedNode::reloadConfig);
