@@ -58,3 +58,18 @@ A fixed number of retries was rejected: callers rely on a call that either succe
 
 One local run offered 7,000 visits and 300 cold pages a second to a network that usually had 500, with the second rule above. 2,569 a second became final, the admitted payments' p99 was 873 ms against 82,
 and it was normal 3 s after the end. The generator shared the busy machine, so that shows that the options work, and not the capacity.
+
+## Many closes in a row
+
+The [slowest payments of each full-size run](bugs/bug-deflections-count-as-overload.md) had met seven or more closed connections. The limit of four assumed that few are closed. But up to half of the gateways can be slow, and each closes up to 80%.
+
+| Closes in a row | Share of the visits, at a third for each attempt | Wait before | Wait now |
+| --- | --- | --- | --- |
+| 5 | 1 in 243 | 0.5 to 1 s | 0.1 to 0.2 s |
+| 7 | 1 in 2,200 | 6.5 to 13 s | 0.1 to 0.2 s |
+| 10 | 1 in 59,000 | 18.5 to 37 s | 0.35 to 0.7 s |
+| 15 | 1 in 14 million | The timeout | 0.85 to 1.7 s |
+
+The shares are computed, and the new waits are from `HedgingTest`. Never backing off was rejected, because gateways without descriptors also close connections, and then all may.
+In that case a call now opens ten more connections than before. Remembering slow gateways across wallets was rejected too: a phone has one wallet, so only the generator would gain.
+The TypeScript SDK cannot tell a close from a reset, and is unchanged.

@@ -65,8 +65,14 @@ final class RetryingCall<T> {
    */
   private static final Duration SECOND_HEDGE_DELAY = Duration.ofMillis(800);
 
-  /** A slow gateway closes a new connection, and the call tries so many others at once. */
-  private static final int MAX_DEFLECTIONS = 4;
+  /** A slow gateway closes a new connection, and the call tries so many in a row without a wait. */
+  private static final int DEFLECTIONS_PER_ROUND = 5;
+
+  /**
+   * The least wait after each round. Up to 40% of a healthy network's connections are deflected, so
+   * only more deflections than these rounds count as an overload (journal/slow-gateways.md).
+   */
+  private static final List<Integer> ROUND_DELAYS_MILLIS = List.of(100, 250);
 
   /**
    * A gateway resets a new connection while most are overloaded. Each attempt then takes from their
@@ -161,7 +167,8 @@ final class RetryingCall<T> {
     if (isFirstCheck) {
       scheduleHedge(SECOND_HEDGE_DELAY);
     }
-    if (!isFirstCheck || attemptsByUrl.keySet().stream().noneMatch(http::isAccepted)) {
+    if (!attemptsByUrl.isEmpty()
+        && (!isFirstCheck || attemptsByUrl.keySet().stream().noneMatch(http::isAccepted))) {
       isHedged = true;
       servers.skipServer(servers.getUrl());
       sendAttempt();
@@ -264,6 +271,19 @@ final class RetryingCall<T> {
     return REFUSAL_DELAYS_MILLIS.get(Math.min(refusalCount++, REFUSAL_DELAYS_MILLIS.size() - 1));
   }
 
+  /** Counts a deflection, and returns false if the call has had too many. */
+  private boolean tryRecordDeflection() {
+    return ++deflectionCount < DEFLECTIONS_PER_ROUND * (ROUND_DELAYS_MILLIS.size() + 1);
+  }
+
+  private Duration computeDeflectionDelay() {
+    if (deflectionCount % DEFLECTIONS_PER_ROUND != 0) {
+      return Duration.ZERO;
+    }
+    int minMillis = ROUND_DELAYS_MILLIS.get(deflectionCount / DEFLECTIONS_PER_ROUND - 1);
+    return servers.getBackoff().computeDelay(0, minMillis, loop.getRandom());
+  }
+
   private void setTimer(Duration delay, Runnable task) {
     timer.cancel();
     timer = loop.schedule(delay, task);
@@ -337,8 +357,7 @@ final class RetryingCall<T> {
       if (cause instanceof HandshakeException refusal) {
         // Not an outage, or each client that a gateway sheds would also read the ledger's head.
         servers.setRefused(false);
-        isDeflected =
-            !refusal.isReset() && servers.allowsHedging() && ++deflectionCount <= MAX_DEFLECTIONS;
+        isDeflected = !refusal.isReset() && servers.allowsHedging() && tryRecordDeflection();
         retryAfterMillis = isDeflected ? 0 : recordRefusedConnection();
       } else if (!isSilentFor(MIN_REPORTED_SILENCE)) {
         servers.setRefused(true);
@@ -394,7 +413,7 @@ final class RetryingCall<T> {
         servers.reportFailure(url);
         if (isDeflected) {
           lastFailure = url + ": " + failure;
-          setTimer(Duration.ZERO, RetryingCall.this::sendAttempt);
+          setTimer(computeDeflectionDelay(), RetryingCall.this::sendAttempt);
         } else {
           scheduleRetry(url, failure, retryAfterMillis);
         }

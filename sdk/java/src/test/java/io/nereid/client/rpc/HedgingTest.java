@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HedgingTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -162,13 +164,29 @@ class HedgingTest {
   }
 
   @Test
-  void backsOffAfterAResetOrFiveClosedConnections() {
+  void backsOffAfterAReset() {
     refusals.add(RESET);
     assertThat(fetch(5, 20)).isBetween(Duration.ofMillis(500), Duration.ofMillis(1_050));
+  }
 
-    refusals.addAll(Collections.nCopies(5, CLOSED));
-    assertThat(fetch(5, 5, 5, 5, 5, 20))
-        .isBetween(Duration.ofMillis(500), Duration.ofMillis(1_100));
+  /** Seven closed connections in a row had cost 6.5 to 13 s. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 100, 200",
+    "7, 100, 200",
+    "10, 350, 700",
+    "14, 350, 700",
+    "15, 850, 1700",
+    "17, 6850, 13700"
+  })
+  void pausesAfterEveryFifthClosedConnectionAndBacksOffFromTheFifteenth(
+      int closedCount, long minWaitMillis, long maxWaitMillis) {
+    refusals.addAll(Collections.nCopies(closedCount, CLOSED));
+
+    Duration elapsed = fetch(LongStream.rangeClosed(0, closedCount).map(_ -> 1).toArray());
+
+    assertThat(elapsed.toMillis() - closedCount).isBetween(minWaitMillis, maxWaitMillis + 10);
+    assertThat(requestedUrls).hasSize(closedCount + 1);
   }
 
   /** Makes one call, whose requests take {@code responseMillis}, and returns its duration. */
