@@ -157,13 +157,16 @@ final class ReportText {
               (role, usage) ->
                   addLine(
                       "  " + role,
-                      "%.1f us, %.1f cores in %d processes (at most %.2f), %s, peak RSS %s MiB",
+                      "%.1f us, %.1f cores in %d processes (at most %.2f), %s, peak RSS %s MiB%s",
                       usage.cpuUsPerPayment(),
                       usage.cpuCores(),
                       usage.processes(),
                       usage.maxCpuCores(),
                       describeWrites(usage.diskWriteBytesPerPayment()),
-                      Objects.toString(usage.peakRssMib(), "?")));
+                      Objects.toString(usage.peakRssMib(), "?"),
+                      usage.omittedProcesses() == 0
+                          ? ""
+                          : "; " + usage.omittedProcesses() + " more not measured"));
     }
     addGenerators(report);
   }

@@ -155,6 +155,8 @@ public record BenchReport(
   /**
    * The processes of one role.
    *
+   * @param omittedProcesses those that restarted or did not serve their metrics. No other figure
+   *     includes them
    * @param maxCpuCores of the busiest process
    * @param peakRssMib of the largest process; null if the operating system does not report it
    * @param diskBytesPerPayment the growth of their data directories; null, like the next, on other
@@ -162,6 +164,7 @@ public record BenchReport(
    */
   public record RoleUsage(
       int processes,
+      int omittedProcesses,
       double cpuUsPerPayment,
       double cpuCores,
       double maxCpuCores,

@@ -2,6 +2,7 @@ package io.nereid.testkit.bench;
 
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.NetworkClient;
+import io.nereid.client.rpc.ServerGroup;
 import io.nereid.runtime.config.Topology;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.net.NodeId;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -45,12 +47,12 @@ final class MetricsMonitor implements ServerMonitor {
     Duration elapsed = Duration.ofNanos(System.nanoTime() - startTime);
     Map<String, Sample> finalSamples = sampleAll().join();
     List<ServerUsage.ProcessUsage> processes = new ArrayList<>();
-    List<String> omitted = new ArrayList<>();
+    Map<String, NodeId.Role> omitted = new TreeMap<>();
     for (String name : network.getTopology().getProcesses().keySet()) {
       Sample first = initialSamples.join().get(name);
       Sample last = finalSamples.get(name);
       if (first == null || last == null || first.startSeconds != last.startSeconds) {
-        omitted.add(name);
+        omitted.put(name, network.getTopology().getProcess(name).getFirst().name().role());
       } else {
         Duration cpuTime = Duration.ofMillis(last.cpuMillis - first.cpuMillis);
         long residentMib = Math.max(first.residentBytes, last.residentBytes) >> 20;
@@ -58,9 +60,10 @@ final class MetricsMonitor implements ServerMonitor {
       }
     }
     if (!omitted.isEmpty()) {
-      progress.printLine("The servers' CPU omits " + omitted + ": no /metrics, or a restart");
+      progress.printLine(
+          "The servers' CPU omits " + omitted.keySet() + ": no /metrics, or a restart");
     }
-    return new ServerUsage(elapsed, processes);
+    return new ServerUsage(elapsed, processes, List.copyOf(omitted.values()));
   }
 
   @Override
@@ -89,8 +92,9 @@ final class MetricsMonitor implements ServerMonitor {
 
   /** Only one of a zone server's replicas has the metrics of its process. */
   private CompletableFuture<Void> sampleNode(Topology.Node node, Map<String, Sample> samples) {
-    return network
-        .getServer(node.name())
+    // A slow or full gateway sheds new connections, except at its stream port.
+    String url = Objects.requireNonNullElse(node.streamUrl(), node.url());
+    return ServerGroup.ofUrl(network.getLoop(), network.getHttpClient(), url)
         .fetch(
             HttpRequest.ofGet("/metrics"),
             body -> new String(body, StandardCharsets.UTF_8),

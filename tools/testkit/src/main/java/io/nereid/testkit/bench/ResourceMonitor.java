@@ -89,7 +89,7 @@ public final class ResourceMonitor implements ServerMonitor {
                   measureDirectory(entry.getKey()) - usage.initialDiskBytes,
                   usage.writtenBytes - usage.initialWrittenBytes)));
     }
-    return new ServerUsage(elapsed, processes);
+    return new ServerUsage(elapsed, processes, List.of());
   }
 
   /** Returns empty if the process has ended, or if the system has no {@code /proc}. */

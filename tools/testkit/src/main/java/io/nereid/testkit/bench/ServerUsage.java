@@ -2,6 +2,7 @@ package io.nereid.testkit.bench;
 
 import io.nereid.runtime.net.NodeId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,8 +12,12 @@ import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What the server processes used in the time {@code elapsed}. */
-record ServerUsage(Duration elapsed, List<ProcessUsage> processes) {
+/**
+ * What the server processes used in the time {@code elapsed}.
+ *
+ * @param omittedRoles the role of each process that could not be measured
+ */
+record ServerUsage(Duration elapsed, List<ProcessUsage> processes, List<NodeId.Role> omittedRoles) {
   /** {@code peakRssMib} is 0, and {@code storage} null, if it is not known. */
   record ProcessUsage(
       NodeId.Role role, Duration cpuTime, long peakRssMib, @Nullable Storage storage) {}
@@ -25,8 +30,11 @@ record ServerUsage(Duration elapsed, List<ProcessUsage> processes) {
     Map<String, BenchReport.RoleUsage> roles = new LinkedHashMap<>();
     for (NodeId.Role role : NodeId.Role.values()) {
       List<ProcessUsage> members = processes.stream().filter(it -> it.role == role).toList();
-      if (!members.isEmpty()) {
-        roles.put(formatRole(role), summarizeRole(members, (double) Math.max(1, paymentCount)));
+      int omittedCount = Collections.frequency(omittedRoles, role);
+      if (!members.isEmpty() || omittedCount > 0) {
+        roles.put(
+            formatRole(role),
+            summarizeRole(members, omittedCount, (double) Math.max(1, paymentCount)));
       }
     }
     return roles;
@@ -36,15 +44,17 @@ record ServerUsage(Duration elapsed, List<ProcessUsage> processes) {
     return role.name().toLowerCase(Locale.ROOT);
   }
 
-  private BenchReport.RoleUsage summarizeRole(List<ProcessUsage> members, double paymentCount) {
+  private BenchReport.RoleUsage summarizeRole(
+      List<ProcessUsage> members, int omittedCount, double paymentCount) {
     LongSummaryStatistics cpuNanos =
         members.stream().mapToLong(it -> it.cpuTime.toNanos()).summaryStatistics();
     long peakRssMib = members.stream().mapToLong(ProcessUsage::peakRssMib).max().orElse(0);
     return new BenchReport.RoleUsage(
         members.size(),
+        omittedCount,
         BenchReport.round(cpuNanos.getSum() / 1e3 / paymentCount),
         BenchReport.round((double) cpuNanos.getSum() / elapsed.toNanos()),
-        BenchReport.round((double) cpuNanos.getMax() / elapsed.toNanos()),
+        BenchReport.round((double) Math.max(0, cpuNanos.getMax()) / elapsed.toNanos()),
         peakRssMib == 0 ? null : peakRssMib,
         divideStorage(members, Storage::growthBytes, paymentCount),
         divideStorage(members, Storage::writtenBytes, paymentCount));
