@@ -132,3 +132,9 @@ The two gateways of each of five machines differed in these options, for 50 s at
 | `-XX:-ZProactive` | The collector | 21; 15, with single values from 5 to 38 | No |
 
 A visit still takes 730 µs in all, against the target of 600. No Java method has over 2.2% of the process. The kernel has 25% and BoringSSL 37%, so removing a third of the Java code's time would give 650.
+
+## Compressing the busiest merchant's frames
+
+In a full-size profile of one gateway, compressing frames of credits had a quarter of 734 Java samples, and `ByteBuffer.hashCode` alone 9%. The compressor hashed each value twice, byte by byte. It now hashes the last four bytes.
+Side by side, with an equivalent prototype, a page of 1,557 bytes takes 2.96, 3.07 and 3.24 µs against 5.00, 5.25 and 5.22, with the same output. That helps the gateways of busy merchants, and each page of history by a few µs, so it does not move the mean toward 600.
+The generator's profile had nothing as cheap: verification has a third of its Java samples, and the rest is flat.
