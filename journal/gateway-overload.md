@@ -166,3 +166,35 @@ The admitted payments' p99 was 275 ms against 186. The gateways were full, so th
 
 After a restart, the waiting visits and all streams offer several times the capacity to cold processes, whose compilers compete with the refusals. Gateways with their compiler at the normal priority, or with less inlining, recovered no faster.
 Warm code would not be enough either. At the peak a gateway has about a third of spare capacity, so 15 s of missed visits take 45 s to serve, and its streams about 25 s more. Meeting 20 s needs more gateways, and code that is compiled ahead of time.
+
+## A surge against a measured capacity
+
+Two gateways shared a third of one core, beside four spinning processes, so that a generator on three other cores could exceed them. One zone had 500 merchants, and the load rose from 220 visits a second for 16 s.
+The machine's other cores were busy. The runs are in their order, and the compiler still took up to a quarter of the gateways' time in the first two.
+
+| Offered a second | Final a second | Refused or closed connections | Admitted payments' p99 before; during, ms | Normal after, s |
+| --- | --- | --- | --- | --- |
+| 1,300 | 456 | 30,083 | 67; 315 | 1 |
+| 560 | 545 | 2,152 | 72; 319 | 0 |
+| 680 | 604 | 4,381 | 30; 198 | 0 |
+| **2,000** | 641 | 47,914 | 63; 268 | 3 |
+| 750 | 749 | 0 | 44; 51 | 0 |
+| **2,000** | 587 | 50,067 | 116; 406 | 1 |
+| 750 | 753 | 1,785 | 46; 106 | 0 |
+| **2,000** | 656 | 47,157 | 61; 303 | 2 |
+
+The capacity is at least 750, so **2.7 times that leaves at most 78 to 87%, which misses 90%. The p99 rises 3.5 to 5 times, which misses 2.** The 5 s are met.
+
+`SurgeModelTest` runs the admission queue on a simulated loop, with 500 µs a visit and three times the capacity. The figures are from a Python model with nearly the same rules; the test's third row waits 21 ms.
+
+| Handshake and first read; the rest; a refusal, µs | Goodput | A payment's longest wait, ms |
+| --- | --- | --- |
+| 300; 200; 0 | 100% | 4 |
+| 300; 200; 10 | 91% | 5 |
+| 300; 200; 58 | 37% | 16 |
+| 250; 250; 0 | 99% | 18 |
+| 150; 350; 0 | 100% | 665 |
+
+- **The deleted pacer's test met 90% only because its refusals were free.** That target needs a refusal to cost at most 2% of a visit, which is less than the kernel's accept and close. Real gateways lose less than the model, probably because long iterations make each visit cheaper.
+- **Admission by iterations oscillates if a visit's later work exceeds its handshake.** Each half second's admissions then displace more than their own number in the next. The pacer had held that case to 20 ms.
+  The real runs do not show it clearly, since their p99 is under 5.5 times their median. A limit on the growth of the rate would damp it, but the pacer was such a limit, and it refused ordinary load at full size. It was not tried again without separate machines.

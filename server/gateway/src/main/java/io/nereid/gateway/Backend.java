@@ -68,7 +68,10 @@ final class Backend {
     int weight = 1 + arguments.size() / 1_024;
     if (openWeight + weight > GatewayLimits.MAX_OPEN_WEIGHT) {
       reply.fail(
-          ApiError.ofRetryable(ErrorCode.OVERLOADED, "too many requests await " + name, GatewayLimits.FULL_RETRY_AFTER_MILLIS));
+          ApiError.ofRetryable(
+              ErrorCode.OVERLOADED,
+              "too many requests await " + name,
+              GatewayLimits.FULL_RETRY_AFTER_MILLIS));
       return;
     }
     openWeight += weight;

@@ -22,7 +22,6 @@ import io.nereid.runtime.health.SilentRoutes;
 import io.nereid.runtime.http.HttpExchange;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.runtime.http.Router;
-import java.time.Duration;
 import java.util.List;
 
 /**

@@ -135,7 +135,10 @@ public final class GatewayNode {
   private void sendReadiness(HttpExchange exchange) {
     if (!isWarm.getAsBoolean()) {
       throw new ApiException(
-          ApiError.ofRetryable(ErrorCode.UNAVAILABLE, "this gateway is warming up", GatewayLimits.RETRY_AFTER_MILLIS));
+          ApiError.ofRetryable(
+              ErrorCode.UNAVAILABLE,
+              "this gateway is warming up",
+              GatewayLimits.RETRY_AFTER_MILLIS));
     }
     Responses.sendJson(exchange, getStatus());
   }

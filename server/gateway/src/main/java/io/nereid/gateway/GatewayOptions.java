@@ -21,7 +21,12 @@ public record GatewayOptions(
     AddressRanges proxyProtocolSources,
     @Nullable AddressRanges metricsClients) {
   public static final GatewayOptions DEFAULT =
-      new GatewayOptions(GatewayLimits.DEFAULT_CLIENT_REQUESTS_PER_SECOND, GatewayLimits.DEFAULT_CHANNEL_READS_PER_SECOND, AddressRanges.NONE, AddressRanges.NONE, null);
+      new GatewayOptions(
+          GatewayLimits.DEFAULT_CLIENT_REQUESTS_PER_SECOND,
+          GatewayLimits.DEFAULT_CHANNEL_READS_PER_SECOND,
+          AddressRanges.NONE,
+          AddressRanges.NONE,
+          null);
 
   public GatewayOptions {
     Ranges.require("client_requests_per_second", clientRequestsPerSecond, 1, 100_000_000);

@@ -7,7 +7,6 @@ import io.nereid.peer.gateway.Outbox;
 import io.nereid.protocol.api.ReadAuthorization;
 import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.net.NodeId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,10 +23,6 @@ import org.jspecify.annotations.Nullable;
  * neither a lost message nor a new leader. Owned by the core loop.
  */
 final class GroupSession {
-
-
-
-
 
   /** One stream. Its fields belong to the core loop. */
   static final class Subscriber {
@@ -117,7 +112,8 @@ final class GroupSession {
   }
 
   void onTick() {
-    if (leader != null && loop.nanoTime() - noticeTime > GatewayLimits.LEADER_SILENCE_TIMEOUT.toNanos()) {
+    if (leader != null
+        && loop.nanoTime() - noticeTime > GatewayLimits.LEADER_SILENCE_TIMEOUT.toNanos()) {
       leader = null;
       zones.values().forEach(ZoneLeader::forget);
     }

@@ -7,7 +7,6 @@ import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.ledger.LedgerHead;
 import io.nereid.runtime.EventLoop;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * need them. Owned by the core loop.
  */
 final class IsolationCheck implements Reply<Bytes> {
-
 
   private final EventLoop loop;
   private final Backends backends;
@@ -56,7 +54,8 @@ final class IsolationCheck implements Reply<Bytes> {
     }
     ledgerNanos = loop.nanoTime();
     silentSinceHeight = Math.min(silentSinceHeight, head.getHeight());
-    long minHeight = Math.max(silentSinceHeight, head.getHeight() - GatewayLimits.MAX_BOOKS_AGE_BLOCKS);
+    long minHeight =
+        Math.max(silentSinceHeight, head.getHeight() - GatewayLimits.MAX_BOOKS_AGE_BLOCKS);
     isAnyZoneRunning =
         head.summary().zones().stream().anyMatch(zone -> zone.booksLedgerHeight() > minHeight);
   }

@@ -5,7 +5,6 @@ import io.nereid.runtime.EventLoop;
 import io.nereid.runtime.http.EdgeControl;
 import io.nereid.runtime.http.EdgeLoad;
 import io.nereid.runtime.net.NodeId;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -5,7 +5,6 @@ import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.runtime.EventLoop;
 import java.net.InetAddress;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -37,7 +36,10 @@ final class RateLimiter<T> {
 
   /** Throws an {@link ApiException} if {@code subject} is above its rate, and returns its slot. */
   int requireWithinRate(T subject) {
-    int slot = (int) ((keyFunction.applyAsLong(subject) * multiplier) >>> (Long.SIZE - GatewayLimits.RATE_SLOT_BITS));
+    int slot =
+        (int)
+            ((keyFunction.applyAsLong(subject) * multiplier)
+                >>> (Long.SIZE - GatewayLimits.RATE_SLOT_BITS));
     if (dueTimes.get(slot) - (clock.nanoTime() - startTime) >= GatewayLimits.RATE_BURST.toNanos()) {
       refusalCount.increment();
       Object name = subject instanceof InetAddress address ? address.getHostAddress() : subject;
@@ -52,7 +54,8 @@ final class RateLimiter<T> {
 
   void recordRequest(int slot) {
     long now = clock.nanoTime() - startTime;
-    dueTimes.updateAndGet(slot, due -> Math.max(due, now) + TimeUnit.SECONDS.toNanos(1) / requestsPerSecond);
+    dueTimes.updateAndGet(
+        slot, due -> Math.max(due, now) + TimeUnit.SECONDS.toNanos(1) / requestsPerSecond);
   }
 
   long countRefusals() {

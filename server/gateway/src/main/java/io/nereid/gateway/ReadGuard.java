@@ -15,7 +15,10 @@ import java.util.function.BooleanSupplier;
 /** Decides which reads of channels this gateway passes on. Thread-safe. */
 final class ReadGuard {
   private static final ApiError BUSY =
-      ApiError.ofRetryable(ErrorCode.OVERLOADED, "this gateway is too busy to read history", GatewayLimits.RETRY_AFTER_MILLIS);
+      ApiError.ofRetryable(
+          ErrorCode.OVERLOADED,
+          "this gateway is too busy to read history",
+          GatewayLimits.RETRY_AFTER_MILLIS);
 
   private final RateLimiter<Address> limiter;
   private final BooleanSupplier pageAdmission;

@@ -258,11 +258,7 @@ class GatewayPagesTest extends GatewayFixture {
         .allMatch(it -> it.headers().containsKey("retry-after"));
     assertThat(countPages("overloaded")).isGreaterThan(1_000);
     // A tenth of the reads, the burst of 256, and 20 a second.
-    assertThat(pageReaders).hasSizeLessThan(5_000 + 500 + 256 + 140);
-    // The leader reads only the pages that show the reader's own debit in flight, and each once.
-    assertThat(pageReaders)
-        .filteredOn(reader -> !reader.equals(GATEWAY))
-        .hasSizeLessThanOrEqualTo(isPayerTheReader ? (int) countPages("pending") : 0);
+    assertThat(pageReaders).containsOnly(GATEWAY).hasSizeLessThan(5_000 + 500 + 256 + 140);
   }
 
   @Test

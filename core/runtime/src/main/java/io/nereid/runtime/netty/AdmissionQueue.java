@@ -1,10 +1,12 @@
 package io.nereid.runtime.netty;
 
+import io.nereid.runtime.EventLoop;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class AdmissionQueue {
-
-
-
-
-
 
   /** What serves the admitted connections. It is called on the listener's loop. */
   interface Server {
@@ -35,7 +32,8 @@ final class AdmissionQueue {
 
   private record Waiter(Channel channel, long acceptTime) {}
 
-  private final NettyEventLoop loop;
+  private final EventLoop loop;
+  private final Executor iterationEnd;
   private final Server server;
 
   /** Oldest first. */
@@ -50,15 +48,17 @@ final class AdmissionQueue {
   private long resetCount;
   private long deflectedCount;
 
-  AdmissionQueue(NettyEventLoop loop, Server server) {
+  /** {@code iterationEnd} runs a task after the other work of the loop's current iteration. */
+  AdmissionQueue(EventLoop loop, Executor iterationEnd, Server server) {
     this.loop = loop;
+    this.iterationEnd = iterationEnd;
     this.server = server;
     this.admissionTime = loop.nanoTime();
   }
 
-  /** Binds {@code address}. Must be called from outside the loop. */
-  Channel listen(InetSocketAddress address, int backlog, AcceptLimit limit) {
-    Channel bound = Sockets.listen(loop, address, backlog, limit, new Acceptor(this::add));
+  /** Binds {@code address} on {@code owner}, this queue's loop. Must be called from outside it. */
+  Channel listen(NettyEventLoop owner, InetSocketAddress address, int backlog, AcceptLimit limit) {
+    Channel bound = Sockets.listen(owner, address, backlog, limit, new Acceptor(this::add));
     bound.closeFuture().addListener(_ -> deflectAll());
     return bound;
   }
@@ -68,7 +68,10 @@ final class AdmissionQueue {
     this.shedder = shedder;
   }
 
-  /** While {@code isBatching}, connections are admitted once every {@link EdgeLimits#ADMISSION_BATCH_INTERVAL}. */
+  /**
+   * While {@code isBatching}, connections are admitted once every {@link
+   * EdgeLimits#ADMISSION_BATCH_INTERVAL}.
+   */
   void setBatching(boolean isBatching) {
     this.isBatching = isBatching;
   }
@@ -92,7 +95,8 @@ final class AdmissionQueue {
     return deflectedCount;
   }
 
-  private void add(Channel channel) {
+  /** Takes a connection that the listener has accepted. */
+  void add(Channel channel) {
     LoadShedder policy = shedder;
     if (policy != null && policy.recordArrival()) {
       deflect(channel);
@@ -167,11 +171,12 @@ final class AdmissionQueue {
           runRound();
         };
     // The iteration's tasks include the writes of its payments and credits.
-    loop.schedule(delay, () -> loop.executeAfterIteration(round));
+    loop.schedule(delay, () -> iterationEnd.execute(round));
   }
 
   private void resetExcess() {
-    resetOldest(waiters.size() - Math.max(server.countFreeConnections(), EdgeLimits.MIN_WAITING_COUNT));
+    resetOldest(
+        waiters.size() - Math.max(server.countFreeConnections(), EdgeLimits.MIN_WAITING_COUNT));
   }
 
   /** A reset tells the SDK to back off. */

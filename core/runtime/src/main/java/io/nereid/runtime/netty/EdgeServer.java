@@ -30,14 +30,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class EdgeServer implements EdgeControl {
 
-
-
-
-
-
-
-
-
   /** When the main listener refuses connections that it could still hold. */
   public enum Shedding {
     NEVER,
@@ -68,7 +60,8 @@ public final class EdgeServer implements EdgeControl {
 
     this.balancer =
         new LoopBalancer(loops.stream().<LongSupplier>map(it -> it.loop::getBusyNanos).toList());
-    int maxConnections = Math.min(EdgeLimits.MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
+    int maxConnections =
+        Math.min(EdgeLimits.MAX_CONNECTIONS, Descriptors.ofProcess().getMaxHttpConnections());
     int maxStreams = (int) (maxConnections * EdgeLimits.MAX_STREAM_SHARE);
     AtomicInteger connectionCount = new AtomicInteger();
     Semaphore streamSlots = new Semaphore(maxStreams);
@@ -179,7 +172,8 @@ public final class EdgeServer implements EdgeControl {
     /** For each loop, the connections that it was given and has yet to register. */
     final AtomicIntegerArray pendingCounts = new AtomicIntegerArray(loops.size());
 
-    final AdmissionQueue queue = new AdmissionQueue(firstLoop, this);
+    final AdmissionQueue queue =
+        new AdmissionQueue(firstLoop, firstLoop::executeAfterIteration, this);
     volatile @Nullable Channel socket;
 
     Listener(List<NettyHttpServer> servers) {
@@ -189,6 +183,7 @@ public final class EdgeServer implements EdgeControl {
     InetSocketAddress listen(InetSocketAddress address) {
       Channel bound =
           queue.listen(
+              firstLoop,
               servers.getFirst().checkAddress(address),
               EdgeLimits.LISTEN_BACKLOG,
               new AcceptLimit(EdgeLimits.MAX_ACCEPTS_PER_ITERATION));
@@ -220,7 +215,10 @@ public final class EdgeServer implements EdgeControl {
 
     private int countAdmissible(int index) {
       boolean isYielding = equals(streams) && api.queue.hasBacklog();
-      int limit = isYielding ? EdgeLimits.YIELDING_ADMISSIONS_PER_ITERATION : EdgeLimits.ADMISSIONS_PER_ITERATION;
+      int limit =
+          isYielding
+              ? EdgeLimits.YIELDING_ADMISSIONS_PER_ITERATION
+              : EdgeLimits.ADMISSIONS_PER_ITERATION;
       return servers.get(index).isBacklogged() ? 0 : Math.max(0, limit - pendingCounts.get(index));
     }
 

@@ -13,8 +13,6 @@ import java.util.function.Supplier;
  */
 final class HandshakeQueue implements ServerTlsContext.Offloader {
 
-
-
   private final NettyEventLoop loop;
   private final int maxBatchCount;
   private final Deque<Supplier<Runnable>> waiting = new ArrayDeque<>();
@@ -55,7 +53,8 @@ final class HandshakeQueue implements ServerTlsContext.Offloader {
 
   private void startBatches() {
     // Another worker starts only for a full batch, since one that is awake has warm caches.
-    while (batchCount < maxBatchCount && waiting.size() >= (batchCount == 0 ? 1 : EdgeLimits.MAX_HANDSHAKE_BATCH_SIZE)) {
+    while (batchCount < maxBatchCount
+        && waiting.size() >= (batchCount == 0 ? 1 : EdgeLimits.MAX_HANDSHAKE_BATCH_SIZE)) {
       List<Supplier<Runnable>> batch = new ArrayList<>();
       while (batch.size() < EdgeLimits.MAX_HANDSHAKE_BATCH_SIZE && !waiting.isEmpty()) {
         batch.add(waiting.remove());

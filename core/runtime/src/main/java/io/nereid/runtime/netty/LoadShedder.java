@@ -1,7 +1,6 @@
 package io.nereid.runtime.netty;
 
 import io.nereid.runtime.http.EdgeLoad;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,15 +10,6 @@ import org.jspecify.annotations.Nullable;
  * instead (journal/gateway-overload.md). Owned by the listener's loop.
  */
 final class LoadShedder {
-
-
-
-
-
-
-
-
-
 
   private volatile boolean isDeflectingWhenSlow = true;
   private @Nullable EdgeLoad peerLoad;
@@ -61,7 +51,9 @@ final class LoadShedder {
    */
   boolean tryExpire(long waitNanos, long backlogNanos) {
     boolean isExpired =
-        hasLoad() && backlogNanos >= EdgeLimits.MIN_BACKLOG_TIME.toNanos() && waitNanos > EdgeLimits.MAX_OVERLOAD_WAIT.toNanos();
+        hasLoad()
+            && backlogNanos >= EdgeLimits.MIN_BACKLOG_TIME.toNanos()
+            && waitNanos > EdgeLimits.MAX_OVERLOAD_WAIT.toNanos();
     expiredCount += isExpired ? 1 : 0;
     return isExpired;
   }
@@ -84,9 +76,11 @@ final class LoadShedder {
 
   /** Must be called about every {@link EdgeLimits#LOAD_WINDOW}. */
   void endWindow(long windowNanos, long now) {
-    boolean isLoaded = arrivalCount * 1e9 >= EdgeLimits.MIN_LOADED_CONNECTIONS_PER_SECOND * (double) windowNanos;
+    boolean isLoaded =
+        arrivalCount * 1e9 >= EdgeLimits.MIN_LOADED_CONNECTIONS_PER_SECOND * (double) windowNanos;
     loadedWindowCount =
-        Math.clamp(loadedWindowCount + (isLoaded ? 1 : -1), 0, 2 * EdgeLimits.MIN_LOADED_WINDOW_COUNT);
+        Math.clamp(
+            loadedWindowCount + (isLoaded ? 1 : -1), 0, 2 * EdgeLimits.MIN_LOADED_WINDOW_COUNT);
     delayNanos = smoothRatio(delayNanos, totalDelayNanos, roundCount);
     expiredShare = smoothRatio(expiredShare, Math.min(expiredCount, arrivalCount), arrivalCount);
     arrivalCount = 0;
@@ -105,9 +99,12 @@ final class LoadShedder {
     }
     double maxDelayNanos =
         Math.max(
-            (double) EdgeLimits.MIN_SLOW_DELAY.toNanos(), EdgeLimits.MAX_DELAY_RATIO * 1_000 * peerLoad.delayMicros());
+            (double) EdgeLimits.MIN_SLOW_DELAY.toNanos(),
+            EdgeLimits.MAX_DELAY_RATIO * 1_000 * peerLoad.delayMicros());
     double excess = delayNanos / maxDelayNanos - 1;
-    double step = Math.min(1, excess) * (excess > 0 ? EdgeLimits.MAX_SHARE_INCREASE : EdgeLimits.MAX_SHARE_DECREASE);
+    double step =
+        Math.min(1, excess)
+            * (excess > 0 ? EdgeLimits.MAX_SHARE_INCREASE : EdgeLimits.MAX_SHARE_DECREASE);
     return Math.clamp(deflectedShare + step, 0, EdgeLimits.MAX_DEFLECTED_SHARE);
   }
 

@@ -1,6 +1,5 @@
 package io.nereid.runtime.netty;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -12,11 +11,6 @@ import java.util.function.LongSupplier;
  * other can take.
  */
 final class LoopBalancer {
-
-
-
-
-
 
   private final List<Loop> loops;
   private long windowConnectionCount;
@@ -70,7 +64,8 @@ final class LoopBalancer {
     double previous = saturation;
     saturation = previous + EdgeLimits.LOAD_SMOOTHING * (Math.max(mean, firstLoad) - previous);
     isSpreading =
-        windowConnectionCount * EdgeLimits.LOAD_WINDOW.toNanos() < EdgeLimits.MIN_CONNECTIONS_PER_WINDOW * windowNanos;
+        windowConnectionCount * EdgeLimits.LOAD_WINDOW.toNanos()
+            < EdgeLimits.MIN_CONNECTIONS_PER_WINDOW * windowNanos;
     windowConnectionCount = 0;
   }
 
@@ -104,7 +99,9 @@ final class LoopBalancer {
 
     void adjustShare(double targetUtilization) {
       double error = 1 - utilization / targetUtilization;
-      share = Math.clamp(share * (1 + EdgeLimits.LOOP_CONTROL_GAIN * error), EdgeLimits.MIN_LOOP_SHARE, 1);
+      share =
+          Math.clamp(
+              share * (1 + EdgeLimits.LOOP_CONTROL_GAIN * error), EdgeLimits.MIN_LOOP_SHARE, 1);
     }
   }
 }

@@ -149,8 +149,8 @@ public final class NettyHttpServer {
           }
         };
     return (InetSocketAddress)
-        new AdmissionQueue(loop, server)
-            .listen(checkAddress(address), NetUtil.SOMAXCONN, new AcceptLimit())
+        new AdmissionQueue(loop, loop::executeAfterIteration, server)
+            .listen(loop, checkAddress(address), NetUtil.SOMAXCONN, new AcceptLimit())
             .localAddress();
   }
 

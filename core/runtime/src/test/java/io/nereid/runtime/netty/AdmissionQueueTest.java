@@ -30,8 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionQueueTest implements AdmissionQueue.Server {
   @AutoClose private final NettyFixture fixture = new NettyFixture();
   private final NettyEventLoop loop = fixture.startLoop();
-  private final AdmissionQueue queue = new AdmissionQueue(loop, this);
-  private final Channel listener = queue.listen(NettyFixture.ANY_PORT, 1_024, new AcceptLimit());
+  private final AdmissionQueue queue = new AdmissionQueue(loop, loop::executeAfterIteration, this);
+  private final Channel listener =
+      queue.listen(loop, NettyFixture.ANY_PORT, 1_024, new AcceptLimit());
   private final BlockingQueue<Integer> admittedPorts = new LinkedBlockingQueue<>();
   private final List<Socket> clients = new ArrayList<>();
 
