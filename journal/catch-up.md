@@ -33,3 +33,12 @@ The zones start at alternate peers, and a leader's block behind a gap of over 25
 | After | 4 s | 1 MB | 2.4 GB, as without a catch-up | 47 ms; 66 ms |
 
 The three share their cores and their heap there, so the returning node delays its peers more than it would on separate machines.
+
+With real processes, `bench --zones 16 --servers 3 --shoppers 30000 --merchants 1000 --rate 5000 --seconds 75` shared four cores with its cluster, and one watchtower was paused for 35 s. One run each, and every payment became final:
+
+| | That watchtower before the pause; 30 s after it, GiB | Payments' p99 in each 5 s: the last before the return, and the next three |
+| --- | --- | --- |
+| Before | 1.0; 2.0 | 95; 1,401, 429, 144 ms |
+| After | 1.0; 1.5 | 162; 293, 374, 122 ms |
+
+The remaining growth is probably the heap's target, which follows the allocation rate. ZGC returns unused memory after 300 s at the earliest, and a shorter delay was not tried. Neither was a return at full size.
