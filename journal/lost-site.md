@@ -83,3 +83,5 @@ Two further faults showed:
 
 - **A link pulled its lost segments from the silent watchtower**, and waited 300 ms each time. A pull is now hedged after 60 ms, like a client's read. In eight seeds of `LostSiteTest`'s load, the slowest payment took 460 to 1,141 ms before, and 460 to 589 after.
 - **A follower counted as ready once it had synced the log**, with up to 10 s of it still to apply, so a handover could stall the group for that long. It must now have applied what was committed 0.5 to 1 s ago. This was found by reading.
+
+**Built and not kept:** a pause of 50 ms between a new leader's batches of stream tokens, to spread the CPU time of 28,000 resubscriptions. Four cores could not carry a load that would show it, with or without the change, so its gain is unknown.

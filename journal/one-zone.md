@@ -45,6 +45,15 @@ Two seconds of allocation let the replicas of `chaos overload` reach 1,158 MiB i
 and the payments that survive each follow the rate. So the target is now the rate's square over 512 MiB/s. By calculation, a zone's own process stays at its 448 MiB up to 480 MiB/s, and the target is 1.1 GiB instead of 1.5 at 750 MiB/s.
 It is no hard bound: a faster machine's warm-up can still exceed the scenario's limit.
 
+The memory is paid for with CPU time. These are single runs of `bench --zones 1 --rate 22000 --shoppers 20000`, which saturates the four cores that it had. The loads of the table above were not run again.
+
+| Rule | Peak RSS, MiB | Zones' CPU a payment, µs | Final a second |
+| --- | --- | --- | --- |
+| Two seconds of allocation | 1,107 | 92 | 20,400 |
+| The rate's square | 822 | 111 | 18,300 |
+
+A machine that serves one busy zone should therefore have a higher `-XX:SoftMaxHeapSize` in its `jvm.options`.
+
 ## What did not help
 
 | Option | Result |

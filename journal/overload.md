@@ -175,3 +175,19 @@ Both changed together. Each row is one run, and the second also has the [hot rec
 
 The first run also slowed down again 14 s after its surge, to 17,000 a second, which is unexplained. In the other two, one watchtower fell behind and stayed saturated for 20 s or more after the surge,
 so the quorum had no spare. Of three later runs at [420,000 a second](../docs/performance.md#cold-start-and-overload), one had 70% of the best goodput and needed 20 s to recover. Its machines were not profiled.
+
+## Goodput with ZGC
+
+One run of `chaos --scenario overload --zones 2 --seconds 10` had four cores, of which the generator saturated its two. **It missed the goodput of 80%**: 8,165 and 7,972 payments a second are 70 and 69% of the best phase's 11,618, and about 79% of the last three phases' mean.
+The peak memory was 885 MiB, both recoveries passed, and all 280 audits were answered. So the refused connections that two earlier runs reported were not reproduced, and their cause is unknown.
+
+| CPU a final payment, µs, from one or two samples of 5 s | At capacity | In the first overload |
+| --- | --- | --- |
+| The leaders' collectors | 1 | 20 |
+| Their loops | 30 | 38 |
+| Their client loops | 12 | 21 |
+| Their workers | 20 | 20 |
+| Followers and watchtowers | 110 | 102 |
+
+The collectors are the largest part of the loss. A young collection marked 10 MB, probably the waiting requests, every 1.7 s. Shorter queues or a larger young generation would each save a part of that, but even all of it
+would give only about 78%. Neither was built. The rest is the decoding and rejection of what is shed.
