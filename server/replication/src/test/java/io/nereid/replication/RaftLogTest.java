@@ -55,7 +55,7 @@ class RaftLogTest extends RunningGroupFixture {
         Math.ceilDiv(simulation.getElapsedTime().minus(startTime).toNanos(), 200_000_000L);
     assertThat(messages)
         .filteredOn(Message.Heartbeat.class::isInstance)
-        .hasSizeLessThanOrEqualTo(6 * (int) periodCount);
+        .hasSizeBetween(6 * (int) (periodCount - 1), 6 * (int) periodCount);
     messages.removeIf(Message.Heartbeat.class::isInstance);
     assertThat(messages.size()).isBetween(396, 404);
   }

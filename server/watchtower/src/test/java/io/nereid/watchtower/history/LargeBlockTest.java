@@ -14,7 +14,6 @@ import io.nereid.protocol.evidence.ProvenBlock;
 import io.nereid.protocol.evidence.ProvenEntries.PeerBlocks;
 import io.nereid.protocol.evidence.StateRecord;
 import io.nereid.simulator.Host;
-import io.nereid.watchtower.block.BlockOutline;
 import io.nereid.watchtower.block.BlockRecord;
 import io.nereid.watchtower.block.DecodedBlock;
 import java.time.Duration;
@@ -144,10 +143,15 @@ class LargeBlockTest {
     assertThat(countUnoutlinedReads()).isPositive();
   }
 
-  /** The outline holds the only copy of the entries' offsets, so its group is lost with it. */
+  /**
+   * The outline holds the only copy of the entries' offsets, so a group of 16 is lost with its
+   * part, and with it a debit in the next group's first slice. The first offset loses the whole
+   * block.
+   */
   @ParameterizedTest
-  @CsvSource({"400, 0", "3000, 5"})
-  void withoutPeersACorruptGroupFailsOnlyItsOwnEntries(int outlineOffset, int corruptGroup) {
+  @CsvSource({"30, 0, 1000", "400, 0, 18", "3000, 80, 98"})
+  void withoutPeersACorruptOutlineFailsExactlyItsEntries(
+      int outlineOffset, int firstIndex, int endIndex) {
     releaseBlocks(zone);
     fixture.watchtowers.subList(1, 3).forEach(Host::crash);
     byte[] record =
@@ -163,10 +167,13 @@ class LargeBlockTest {
               actual -> assertThat(actual).containsExactly(expected),
               () -> failedIndices.add(expected.state().debit().inclusion().index()));
     }
-    // A debit in the next group's first slice may fail too.
-    int firstIndex = corruptGroup * BlockOutline.GROUP_SIZE;
-    int endIndex = firstIndex + BlockOutline.GROUP_SIZE + BlockOutline.SLICE_SIZE;
-    assertThat(failedIndices).isNotEmpty().allMatch(it -> it >= firstIndex && it < endIndex);
+    assertThat(failedIndices)
+        .isNotEmpty()
+        .containsExactlyElementsOf(
+            expectedStates.stream()
+                .map(it -> it.state().debit().inclusion().index())
+                .filter(index -> index >= firstIndex && index < endIndex)
+                .toList());
   }
 
   @Test
