@@ -104,3 +104,17 @@ A batch counts a submission by its signatures, so a round of grantees' transfers
 again with every transfer. A cache by grant id would halve that, and is not built. Expired rows are removed in block order, at most 256 channels a block.
 
 A reader of the feed verifies the hash chain, each header and each transfer's signatures, which no Merkle leaf covers. A watchtower that is cut off returns empty pages, so after eight the reader asks the others.
+
+### The feed's rate
+
+The example read 13,000 to 18,000 payments a second. The guess was the one event loop, which decoded and hashed every block. The profile showed single signature verifications instead:
+the batch verifier is used only after `Ed25519.startBatchWarmUp`, which the example never called, so `--add-modules` had done nothing. Each row is one run of 8 s, after 24 s of warm-up, that reads
+the same 130,000 payments repeatedly, on 3 cores that also ran the watchtowers.
+
+| Version | Payments a second | The reader's CPU | Of that, the loop | The watchtowers' CPU |
+| --- | --- | --- | --- | --- |
+| Before | 14,339 | 111 µs | 5.9 µs | 70 µs |
+| Batch verification, and hashing on workers | 24,988 | 42 µs | 3.5 µs | 60 µs |
+
+The hashing only moved, so the loop's column is its gain, and the reader's is that of the batches. No check was dropped. A watchtower now spends more than the reader: it decodes, hashes and encodes
+each stored block, where it could send the stored bytes. That is not built.

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.nereid.client.Connection;
 import io.nereid.client.rpc.FeedCursor;
 import io.nereid.client.rpc.ServiceClient;
+import io.nereid.crypto.Ed25519;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.block.Entry;
@@ -46,6 +47,8 @@ public final class Notifier {
       System.err.println("usage: Notifier CLIENT_JSON FEED_KEY_FILE OUTPUT_DIRECTORY");
       System.exit(2);
     }
+    // With --add-modules=jdk.incubator.vector, this makes each signature several times cheaper.
+    Ed25519.startBatchWarmUp();
     Connection connection = Connection.open(ClientConfig.load(Path.of(arguments[0])));
     ServiceClient feed =
         new ServiceClient(connection.getNetwork(), KeyFiles.read(Path.of(arguments[1])));

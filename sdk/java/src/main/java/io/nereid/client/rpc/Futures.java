@@ -90,6 +90,13 @@ public final class Futures {
     return elapsed;
   }
 
+  /** Runs {@code work} on a worker, and completes on {@code loop} with its value or exception. */
+  public static <T> CompletableFuture<T> compute(EventLoop loop, Supplier<T> work) {
+    CompletableFuture<CompletableFuture<T>> outcome = new CompletableFuture<>();
+    loop.compute(() -> CompletableFuture.supplyAsync(work, Runnable::run), outcome::complete);
+    return outcome.thenCompose(result -> result);
+  }
+
   /** Runs {@code step} until it yields a value or fails. The stack depth stays constant. */
   public static <T> CompletableFuture<T> repeatUntilPresent(
       EventLoop loop, Supplier<CompletableFuture<Optional<T>>> step) {

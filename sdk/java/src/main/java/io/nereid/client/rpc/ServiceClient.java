@@ -143,27 +143,38 @@ public final class ServiceClient {
     if (blocks.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
+    // One loop serves every zone, so hashing on it would bound the rate of the whole feed.
+    return Futures.compute(network.getLoop(), () -> proveBlocks(cursor, blocks))
+        .thenCompose(
+            proven ->
+                verifySignatures(cursor.zone(), blocks, deadline).thenApply(unused -> proven));
+  }
+
+  private static List<ProvenBlock> proveBlocks(FeedCursor cursor, List<SignedBlock> blocks) {
     FeedCursor position = cursor;
     for (SignedBlock block : blocks) {
       position = position.advanceTo(block.header());
     }
-    List<ProvenBlock> proven = blocks.stream().map(ProvenBlock::of).toList();
+    return blocks.stream().map(ProvenBlock::of).toList();
+  }
+
+  private CompletableFuture<Void> verifySignatures(
+      int zone, List<SignedBlock> blocks, Deadline deadline) {
     RefreshingVerifier verifier = network.getVerifier();
     return CompletableFuture.allOf(
-            verifier.verifyAll(
-                cursor.zone(),
-                blocks,
-                (keys, block) -> {
-                  keys.verifyHeader(block.signedHeader());
-                  keys.getRegistry().requireUsable(block.header());
-                },
-                deadline),
-            verifier.verifyAll(
-                cursor.zone(),
-                blocks.stream().flatMap(block -> block.entries().stream()).toList(),
-                ServiceClient::verifyTransfer,
-                deadline))
-        .thenApply(unused -> proven);
+        verifier.verifyAll(
+            zone,
+            blocks,
+            (keys, block) -> {
+              keys.verifyHeader(block.signedHeader());
+              keys.getRegistry().requireUsable(block.header());
+            },
+            deadline),
+        verifier.verifyAll(
+            zone,
+            blocks.stream().flatMap(block -> block.entries().stream()).toList(),
+            ServiceClient::verifyTransfer,
+            deadline));
   }
 
   /**
