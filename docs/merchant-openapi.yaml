@@ -253,7 +253,7 @@ paths:
   /v1/holds:
     post:
       operationId: createHold
-      description: Verify that a hold reserves the amount, and follow it. Its label must be the Idempotency-Key.
+      description: Verify that a hold reserves the amount, and follow it. Its label must be the Idempotency-Key. One with another amount or too short a lifetime is voided.
       security: [{ apiKey: [charge] }]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'

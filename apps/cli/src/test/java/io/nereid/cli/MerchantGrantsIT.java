@@ -165,6 +165,33 @@ class MerchantGrantsIT {
   }
 
   @Test
+  void voidsOnlyTheRejectedHoldsThatTheirOrdersCanNeverHaveAccepted() {
+    shop.startServer(shop.wallet, shop.database);
+    GrantEvidence accepted = placeHold("accepted", LIFETIME);
+    GrantEvidence late = placeHold("late", LIFETIME);
+    authorize("accepted", accepted, 10_000);
+    authorize("reused", placeHold("reused", LIFETIME), 10_000);
+    capture("reused", "all", 10_000);
+
+    assertThat(
+            List.of(
+                authorize("small", placeHold("small", LIFETIME), 10_001),
+                authorize("short", placeHold("short", LIFETIME), 10_000, 7_200),
+                authorize("reused", placeHold("reused", LIFETIME), 10_000)))
+        .allMatch(answer -> joinFields(answer, "/message").endsWith("The hold is voided"));
+    assertThat(
+            List.of(
+                authorize("accepted", accepted, 10_001),
+                authorize("another", late, 10_001),
+                authorize("late", late, 10_000, LIFETIME.toSeconds() + 5)))
+        .allMatch(answer -> answer.has("code"));
+
+    assertThat(alice.listGrants().grants())
+        .map(grant -> grant.terms().label())
+        .containsExactly("accepted", "late");
+  }
+
+  @Test
   void failedChargeIsRetriedAndACancellationEndsTheMandate() {
     shop.startServer(shop.wallet, shop.database);
     Wallet bank = shop.createPayer("bank");
@@ -297,8 +324,14 @@ class MerchantGrantsIT {
   }
 
   private JsonNode authorize(String id, GrantEvidence hold, long amount) {
+    return authorize(id, hold, amount, 1);
+  }
+
+  private JsonNode authorize(String id, GrantEvidence hold, long amount, long validForSeconds) {
     return shop.post(
-        "/v1/holds", id, Map.of("hold", hold, "amount", amount, "valid_for_seconds", 1));
+        "/v1/holds",
+        id,
+        Map.of("hold", hold, "amount", amount, "valid_for_seconds", validForSeconds));
   }
 
   private JsonNode capture(String id, String key, long amount) {

@@ -4,6 +4,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.DrawClient;
+import io.nereid.client.rpc.GrantClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.merchant.RequestException;
 import io.nereid.merchant.leader.ZoneMonitor;
@@ -56,13 +57,7 @@ public final class GrantIntake {
       LongConsumer timeCheck) {
     String id = request.getIdempotencyKey();
     Grant.Terms terms = evidence.grants().terms();
-    requireField(
-        "kind", terms.kind(), kind == StoredGrant.Kind.HOLD ? Grant.Kind.HOLD : Grant.Kind.MANDATE);
-    requireField("network_id", terms.networkId(), signer.networkId());
-    requireField("recipient", terms.recipient(), signer.address());
-    requireField("grantee", terms.grantee(), signer.address().key());
-    // Whoever sees a grant could otherwise present it for an order of their own.
-    requireField("label", terms.label(), id);
+    requireOrder(id, kind, terms);
     Ranges.require("amount", amount, 1, evidence.grants().computePaymentLimit());
     StoredGrant stored =
         database
@@ -95,6 +90,45 @@ public final class GrantIntake {
     return stored;
   }
 
+  /**
+   * Voids a rejected hold of the order {@code id}, which its payer cannot release, and returns
+   * whether it did. A hold that the server has accepted stays.
+   *
+   * @param fitsOrder whether an earlier request, which a restore has lost, may have accepted it
+   */
+  boolean voidRejectedHold(String id, GrantEvidence evidence, boolean fitsOrder) {
+    Grant.Terms terms = evidence.grants().terms();
+    if (database
+        .call(sql -> new StoredGrants(sql).findGrant(StoredGrant.Kind.HOLD, id))
+        .map(stored -> stored.terms().equals(terms))
+        .orElse(fitsOrder)) {
+      return false;
+    }
+    try {
+      requireOrder(id, StoredGrant.Kind.HOLD, terms);
+      if (readState(evidence) != GrantStatus.State.ACTIVE) {
+        return false;
+      }
+    } catch (MalformedException _) {
+      return false;
+    }
+    connection.await(
+        () ->
+            new GrantClient(connection.getNetwork())
+                .revokeGrant(terms, signer.key(), ZONE_TIMEOUT));
+    return true;
+  }
+
+  private void requireOrder(String id, StoredGrant.Kind kind, Grant.Terms terms) {
+    requireField(
+        "kind", terms.kind(), kind == StoredGrant.Kind.HOLD ? Grant.Kind.HOLD : Grant.Kind.MANDATE);
+    requireField("network_id", terms.networkId(), signer.networkId());
+    requireField("recipient", terms.recipient(), signer.address());
+    requireField("grantee", terms.grantee(), signer.address().key());
+    // Whoever sees a grant could otherwise present it for an order of their own.
+    requireField("label", terms.label(), id);
+  }
+
   static void requireField(String name, @Nullable Object actual, Object expected) {
     if (!expected.equals(actual)) {
       throw new MalformedException(
@@ -103,6 +137,17 @@ public final class GrantIntake {
   }
 
   private void requireActive(GrantEvidence evidence) {
+    GrantStatus.State state = readState(evidence);
+    if (state != GrantStatus.State.ACTIVE) {
+      throw new RequestException(
+          RequestException.Code.CONFLICT,
+          "the grant's state is %s, expected active"
+              .formatted(state.name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  /** Verifies {@code evidence} first. */
+  private GrantStatus.State readState(GrantEvidence evidence) {
     NetworkClient network = connection.getNetwork();
     int payerZone = evidence.grants().terms().channel().zone();
     GrantQuery query = GrantQuery.sign(evidence.grants(), signer.key());
@@ -131,11 +176,6 @@ public final class GrantIntake {
     } catch (VerificationException e) {
       throw new MalformedException("the grant's evidence is invalid: " + e.getMessage());
     }
-    if (status.state() != GrantStatus.State.ACTIVE) {
-      throw new RequestException(
-          RequestException.Code.CONFLICT,
-          "the grant's state is %s, expected active"
-              .formatted(status.state().name().toLowerCase(Locale.ROOT)));
-    }
+    return status.state();
   }
 }

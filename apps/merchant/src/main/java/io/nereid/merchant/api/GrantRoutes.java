@@ -14,6 +14,7 @@ import io.nereid.merchant.store.OutgoingPayment;
 import io.nereid.merchant.store.Sql;
 import io.nereid.merchant.store.StoredGrant;
 import io.nereid.merchant.store.StoredGrants;
+import io.nereid.protocol.codec.MalformedException;
 import io.nereid.protocol.core.Ranges;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantEvidence;
@@ -119,15 +120,38 @@ public record GrantRoutes(
         : !view.charges().getFirst().isQueued();
   }
 
-  /**
-   * A payer signs the terms, so each one that could keep the total from being captured is checked.
-   */
   private StoredGrant.View createHold(ApiRequest request) {
+    String id = request.getIdempotencyKey();
     NewHold body = request.decodeBody(NewHold.class);
     Grant.Terms terms = body.hold.grants().terms();
     long lifetimeMillis =
         Ranges.require("valid_for_seconds", body.validForSeconds, 1, Grant.MAX_HOLD_MILLIS / 1_000)
             * 1_000;
+    try {
+      return acceptHold(request, body, lifetimeMillis);
+    } catch (MalformedException | RequestException e) {
+      // True for each request that could have succeeded at an earlier time.
+      boolean fitsOrder =
+          terms.limits().periodLimit() == body.amount
+              && body.hold.grants().computePaymentLimit() >= body.amount
+              && terms.startsAt() <= zone.getNetworkTime().toEpochMilli()
+              && terms.expiresAt() - terms.startsAt() >= lifetimeMillis;
+      if (!intake.voidRejectedHold(id, body.hold, fitsOrder)) {
+        throw e;
+      }
+      throw new RequestException(
+          e instanceof RequestException refusal
+              ? refusal.getCode()
+              : RequestException.Code.MALFORMED,
+          e.getMessage() + ". The hold is voided");
+    }
+  }
+
+  /**
+   * A payer signs the terms, so each one that could keep the total from being captured is checked.
+   */
+  private StoredGrant.View acceptHold(ApiRequest request, NewHold body, long lifetimeMillis) {
+    Grant.Terms terms = body.hold.grants().terms();
     GrantIntake.requireField("period_limit", terms.limits().periodLimit(), body.amount);
     StoredGrant grant =
         intake.acceptGrant(
