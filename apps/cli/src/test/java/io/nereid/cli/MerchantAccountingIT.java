@@ -11,8 +11,13 @@ import io.nereid.client.wallet.Payment;
 import io.nereid.cluster.ClusterOptions;
 import io.nereid.cluster.LocalCluster;
 import io.nereid.merchant.MerchantConfig;
+import io.nereid.merchant.MerchantServer;
 import io.nereid.merchant.store.Database;
+import io.nereid.merchant.store.OutgoingPayment;
+import io.nereid.merchant.store.OutgoingPayments;
+import io.nereid.merchant.store.Payouts;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Hash;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.merchant.TemporaryPostgres;
 import java.io.IOException;
@@ -249,6 +254,41 @@ class MerchantAccountingIT {
     shop.post("/v1/payouts", "right", createPayout(bob.getAddress(), "wrong ", 5));
     shop.waitForWebhooks("payout_completed", 3);
     assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(993);
+  }
+
+  @Test
+  void cancellationBeforeAnyRowHasFailedSurvivesARestoreOfTheDatabaseAndTheWallet() {
+    MerchantServer first = shop.startServer(shop.wallet, shop.database);
+    shop.pay(alice, 1_000, "order");
+    shop.post("/v1/payouts", "warm-up", createPayout(alice.getAddress(), "warm-up ", 1));
+    shop.waitForWebhooks("payout_completed", 1);
+    // These rows wait as in a long queue, so the leader attempts none of them.
+    shop.database.callInTransaction(
+        sql -> {
+          for (String id : List.of("cancelled", "owed")) {
+            new Payouts(sql).insertPayout(id, Hash.ZERO, 1);
+            OutgoingPayment row =
+                OutgoingPayment.ofPayoutRow(id, 0, new Payment(alice.getAddress(), 100, id));
+            new OutgoingPayments(sql).insertPayments(List.of(row), "admin", Instant.EPOCH);
+          }
+          return sql.update(
+              "UPDATE outgoing_payments SET due_at = ? WHERE status = 'QUEUED'", Long.MAX_VALUE);
+        });
+    MerchantBackup backup = MerchantBackup.create(shop.database, databaseType.equals("postgresql"));
+    assertThat(
+            joinFields(
+                shop.post("/v1/payouts/cancelled/cancel?wait_millis=0", null, null), "/completed"))
+        .isEqualTo("false");
+    first.close();
+
+    backup.restore();
+    shop.startServer(shop.copyWallet("new"), shop.database);
+
+    shop.waitForWebhooks("payout_completed", 3);
+    assertThat(joinFields(shop.get("/v1/payouts/cancelled/rows"), "/rows/0/status"))
+        .isEqualTo("failed");
+    assertThat(joinFields(shop.get("/v1/payouts/owed/rows"), "/rows/0/status")).isEqualTo("final");
+    assertThat(shop.get("/v1/balance").get("balance").asLong()).isEqualTo(899);
   }
 
   @Test

@@ -82,7 +82,9 @@ public final class MerchantServer implements AutoCloseable {
       LimitCharges charges =
           new LimitCharges(database, connection, signer.toCredentials(), monitors.getSpending());
       new RefundRoutes(database, viewer, zone, charges).addRoutes(api);
-      new PayoutRoutes(database, signer.address(), connection, zone, charges).addRoutes(api);
+      new PayoutRoutes(
+              database, signer.address(), connection, zone, charges, monitors.getCancellations())
+          .addRoutes(api);
       new GrantRoutes(
               database,
               new GrantIntake(database, connection, signer, zone),

@@ -4,6 +4,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.References;
 import io.nereid.client.wallet.Payment;
 import io.nereid.merchant.RequestException;
+import io.nereid.merchant.leader.PayoutCancellations;
 import io.nereid.merchant.leader.ZoneMonitor;
 import io.nereid.merchant.store.ApiKey;
 import io.nereid.merchant.store.ApiKeys;
@@ -13,6 +14,7 @@ import io.nereid.merchant.store.OutgoingPayments;
 import io.nereid.merchant.store.Payout;
 import io.nereid.merchant.store.Payouts;
 import io.nereid.merchant.store.Sql;
+import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.RefundReference;
 import io.nereid.protocol.codec.Json;
 import io.nereid.protocol.codec.MalformedException;
@@ -33,7 +35,8 @@ public record PayoutRoutes(
     Address address,
     Connection connection,
     ZoneMonitor zone,
-    LimitCharges charges) {
+    LimitCharges charges,
+    PayoutCancellations cancellations) {
   public static final int MAX_ROW_COUNT = 2_000;
 
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
@@ -91,15 +94,31 @@ public record PayoutRoutes(
   private Payout cancelPayout(ApiRequest request) throws InterruptedException {
     String id = request.getPathId();
     return request.waitForResult(
-        () ->
-            database.callInTransaction(
-                sql -> {
-                  Payout payout = new Payouts(sql).getPayout(id);
-                  new OutgoingPayments(sql).cancelPayout(id);
-                  return payout;
-                }),
+        () -> storeCancellation(id),
         _ -> database.call(sql -> new Payouts(sql).getPayout(id)),
         Payout::completed);
+  }
+
+  /** The database comes first, so that the payments stop even if the request fails. */
+  private Payout storeCancellation(String id) {
+    Payout payout =
+        database.callInTransaction(
+            sql -> {
+              Payout stored = new Payouts(sql).getPayout(id);
+              new OutgoingPayments(sql).cancelPayout(id);
+              return stored;
+            });
+    try {
+      if (!payout.completed()) {
+        cancellations.exportCancellation(id);
+      }
+      return payout;
+    } catch (ApiException e) {
+      throw new RequestException(
+          RequestException.Code.UNAVAILABLE,
+          "payout '%s' is cancelled, but a restore could undo that until the zone records it: %s"
+              .formatted(id, e.getMessage()));
+    }
   }
 
   private OutgoingPayment validateRow(String id, int index, Payment payment) {

@@ -11,9 +11,11 @@ import io.nereid.merchant.MerchantConfig;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.evidence.CreditRecord;
+import io.nereid.protocol.evidence.DebitEvidence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class CreditFeed {
   private final ChannelViewer viewer;
   private final ChannelViewer.Subscription<CreditRecord> subscription;
   private final ReceivedCredits evidence;
+  private final DrawChallenger challenger;
   private final BlockingQueue<CreditRecord> unsaved = new ArrayBlockingQueue<>(MAX_QUEUED_CREDITS);
   private final BlockingQueue<CreditRecord> saved = new ArrayBlockingQueue<>(MAX_QUEUED_CREDITS);
 
@@ -42,7 +45,8 @@ final class CreditFeed {
 
   private @Nullable ChannelViewer watchtowers;
 
-  CreditFeed(MerchantConfig config, Workers workers, long cursor) {
+  CreditFeed(MerchantConfig config, Workers workers, DrawChallenger challenger, long cursor) {
+    this.challenger = challenger;
     this.nextSequence = cursor + 1;
     this.connection = workers.openConnection(config.wallet());
     this.viewer = new ChannelViewer(connection, config.signer().toCredentials(), ZONE_TIMEOUT);
@@ -99,6 +103,15 @@ final class CreditFeed {
   private void saveEvidence() throws InterruptedException {
     List<CreditRecord> credits = takeBatch(unsaved, MAX_QUEUED_CREDITS);
     evidence.saveCredits(credits);
+    List<DebitEvidence> draws =
+        credits.stream()
+            .map(CreditRecord::debit)
+            .filter(Objects::nonNull)
+            .filter(debit -> debit.transfer().hasPayeeSigner())
+            .toList();
+    if (!draws.isEmpty()) {
+      challenger.saveDraws(draws);
+    }
     putAll(saved, credits);
   }
 

@@ -100,6 +100,8 @@ final class FailureGuard {
     }
     try {
       revocations.importRevocations();
+      List<String> cancelledPayouts =
+          new PayoutCancellations(lease.database(), markers).listLostCancellations();
       long token = lease.database().call(sql -> new RestoreTokens(sql).readCurrentToken());
       long unmarkedToken = findUnmarkedToken(token);
       boolean isRestored = unmarkedToken > token;
@@ -111,6 +113,9 @@ final class FailureGuard {
               LOG.warn(
                   "The database was restored; the unpaid ones of its queued payments will fail");
               new RestoreTokens(sql).repairDatabase(unmarkedToken, creditSequence, startupQueue);
+            }
+            cancelledPayouts.forEach(new OutgoingPayments(sql)::cancelPayout);
+            if (isRestored || !cancelledPayouts.isEmpty()) {
               new OutgoingPayments(sql).recoverAttempts(maxLostExpiry);
             }
             new RestoreTokens(sql).finishCheck();

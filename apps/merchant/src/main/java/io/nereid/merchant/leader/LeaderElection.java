@@ -33,6 +33,7 @@ public final class LeaderElection implements AutoCloseable {
   private final Database database;
   private final ZoneMonitor zone;
   private final KeySpending spending;
+  private final DrawChallenger challenger;
   private final RestoreGuard guard;
   private final StartupQueue startupQueue;
   private final Disk walletStore;
@@ -51,6 +52,7 @@ public final class LeaderElection implements AutoCloseable {
       Consumer<Throwable> failureHandler) {
     this.zone = monitors.getZone();
     this.spending = monitors.getSpending();
+    this.challenger = monitors.getChallenger();
     this.guard = guard;
     this.startupQueue = startupQueue;
     this.walletStore = walletStore;
@@ -98,7 +100,10 @@ public final class LeaderElection implements AutoCloseable {
     try (Workers workers = new Workers()) {
       CreditFeed feed =
           new CreditFeed(
-              config, workers, database.call(sql -> new Events(sql).readCursors()).creditCursor());
+              config,
+              workers,
+              challenger,
+              database.call(sql -> new Events(sql).readCursors()).creditCursor());
       workers.startWorker("standby", () -> feed.takeCredits(Integer.MAX_VALUE));
       return acquireLease(workers);
     }
@@ -141,7 +146,8 @@ public final class LeaderElection implements AutoCloseable {
     try (Workers workers = new Workers()) {
       // Saves the new epoch, before the term does anything that a restore could lose.
       guard.checkDatabase();
-      new Term(config, lease, zone, spending, walletStore, startupQueue).startWorkers(workers);
+      new Term(config, lease, zone, spending, challenger, walletStore, startupQueue)
+          .startWorkers(workers);
       isLeader = true;
       LOG.info("This server is the leader of epoch {}", lease.epoch());
       workers.throwFailure(ChronoUnit.FOREVER.getDuration());

@@ -30,6 +30,8 @@ public final class Monitors implements AutoCloseable {
   private final HealthMonitor health;
   private final RestoreGuard guard;
   private final KeySpending spending;
+  private final PayoutCancellations cancellations;
+  private final DrawChallenger challenger;
   private boolean hasSavedEarlierCredits;
   private boolean hasCheckedStartupQueue;
 
@@ -48,7 +50,10 @@ public final class Monitors implements AutoCloseable {
     startMonitor("transaction-monitor", database::abortStalledTransactions);
     startMonitor("restore-monitor", guard::checkDatabase);
     startMonitor("evidence-monitor", this::saveEarlierCredits);
+    this.challenger = new DrawChallenger(config.wallet());
+    startMonitor("challenge-monitor", challenger::resumeChallenges);
     ZoneMarkers markers = new ZoneMarkers(connection, config.signer());
+    this.cancellations = new PayoutCancellations(database, markers);
     startMonitor(
         "startup-monitor",
         () -> {
@@ -84,6 +89,14 @@ public final class Monitors implements AutoCloseable {
 
   public KeySpending getSpending() {
     return spending;
+  }
+
+  public PayoutCancellations getCancellations() {
+    return cancellations;
+  }
+
+  DrawChallenger getChallenger() {
+    return challenger;
   }
 
   private void startMonitor(String name, Runnable step) {
@@ -132,6 +145,7 @@ public final class Monitors implements AutoCloseable {
     // Both steps save the requests since the last sample.
     runStep("spending-monitor", () -> mergeSpending(true), new AtomicBoolean());
     workers.close();
+    challenger.close();
     runStep("restore-monitor", guard::mergeSpending, new AtomicBoolean());
   }
 }

@@ -28,6 +28,7 @@ record Term(
     Lease lease,
     ZoneMonitor zone,
     KeySpending spending,
+    DrawChallenger challenger,
     Disk walletStore,
     StartupQueue startupQueue) {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
@@ -45,7 +46,7 @@ record Term(
     Signal eventSignal = new Signal();
 
     ChargeReferences references = new ChargeReferences(config.signer().key());
-    CreditFeed feed = new CreditFeed(config, workers, cursors.creditCursor());
+    CreditFeed feed = new CreditFeed(config, workers, challenger, cursors.creditCursor());
     DeliveryRecorder deliveries =
         new DeliveryRecorder(
             lease,

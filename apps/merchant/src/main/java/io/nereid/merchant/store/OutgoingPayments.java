@@ -155,6 +155,13 @@ public record OutgoingPayments(Sql sql) {
         id);
   }
 
+  /** Returns the ids of the payouts that have a row which may still be signed. */
+  public List<String> listPayablePayouts() {
+    return sql.query(
+        "SELECT DISTINCT request_id FROM outgoing_payments WHERE kind = 'PAYOUT' AND due_at IS NOT NULL AND status = 'QUEUED' AND cancel_reason IS NULL",
+        row -> row.getString(1));
+  }
+
   /** Queues the refund {@code id} again. Returns false unless it had failed. */
   public boolean requeueRefund(String id, String apiKey) {
     return sql.update(

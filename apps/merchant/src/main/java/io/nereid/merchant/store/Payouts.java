@@ -37,6 +37,12 @@ public record Payouts(Sql sql) {
         .orElseThrow(() -> RequestException.ofMissing("payout", id));
   }
 
+  public String getRequestHash(String id) {
+    return sql.queryFirst(
+            "SELECT request_hash FROM payouts WHERE id = ?", row -> row.getString(1), id)
+        .orElseThrow(() -> RequestException.ofMissing("payout", id));
+  }
+
   /**
    * Adds {@code rows}, which have just become final or failed, to the counts of the payout {@code
    * id}.

@@ -49,11 +49,12 @@ public final class ExitChallenger implements AutoCloseable {
    */
   record Progress(long creditSequence, List<Long> exitCounts, List<Address> stalePayers) {}
 
+  private record Readers(ChannelReader zone, ChannelReader watchtowers) {}
+
   private final EventLoop loop;
   private final Duration blockInterval;
   private final LedgerHttpClient ledger;
-  private final ChannelReader zoneReader;
-  private final ChannelReader watchtowerReader;
+  private final @Nullable Readers readers;
 
   private final KeyValueLog store;
   private final Compactor compactor;
@@ -64,14 +65,27 @@ public final class ExitChallenger implements AutoCloseable {
   private boolean caughtUp;
   private boolean changed;
 
+  /** Reads every credit of the channel of {@code credentials}. */
   public ExitChallenger(NetworkClient network, Disk directory, ReadCredentials credentials) {
+    this(
+        network,
+        directory,
+        new Readers(
+            network.createReader(credentials),
+            network.createStaleReader(
+                credentials, network.getWatchtowers(credentials.channel().zone()))));
+  }
+
+  /** Knows only the payments of {@link #addDebits}, for a caller that reads the credits itself. */
+  public ExitChallenger(NetworkClient network, Disk directory) {
+    this(network, directory, (Readers) null);
+  }
+
+  private ExitChallenger(NetworkClient network, Disk directory, @Nullable Readers readers) {
     this.loop = network.getLoop();
     this.blockInterval = Duration.ofMillis(network.getGenesis().blockIntervalMillis());
     this.ledger = network.getLedger();
-    this.zoneReader = network.createReader(credentials);
-    this.watchtowerReader =
-        network.createStaleReader(
-            credentials, network.getWatchtowers(credentials.channel().zone()));
+    this.readers = readers;
 
     this.store = new KeyValueLog(loop, directory, KeyValueLog.DEFAULT_SEGMENT_BYTES);
     this.compactor = new Compactor(loop, store, unused -> false, this::commit);
@@ -101,6 +115,13 @@ public final class ExitChallenger implements AutoCloseable {
                 .thenApply(unused -> Optional.empty()));
   }
 
+  /** Completes once the verified {@code debits}, in the order of their credits, are durable. */
+  public CompletableFuture<Void> addDebits(List<DebitEvidence> debits) {
+    debits.forEach(this::storeDebit);
+    changed = true;
+    return commit();
+  }
+
   /** Closes the files. The event loop must have stopped. */
   @Override
   public void close() {
@@ -123,10 +144,15 @@ public final class ExitChallenger implements AutoCloseable {
   }
 
   private CompletableFuture<Void> readReceipts() {
+    if (readers == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ChannelReader watchtowerReader = readers.watchtowers;
     long from = creditSequence + 1;
     return Futures.emptyOn(
             ErrorCode.UNAVAILABLE,
-            zoneReader
+            readers
+                .zone
                 .readPage(Chain.CREDITS, from, ChannelReader.MAX_PAGE_SIZE, READ_TIMEOUT)
                 .exceptionallyCompose(
                     unused ->
@@ -139,20 +165,27 @@ public final class ExitChallenger implements AutoCloseable {
     for (CreditRecord record : page.records()) {
       DebitEvidence debit = record.debit();
       if (debit != null) {
-        // A link delivers in order, so a payer's later credit has the higher sequence.
-        DebitEvidence previous = findLatestDebit(debit.terms().sender());
-        if (previous != null) {
-          store.put(createPreviousKey(debit), DebitEvidence.class, previous);
-        }
-        store.put(TrieKey.ofName("receipt/" + debit.terms().sender()), DebitEvidence.class, debit);
-
-        checkPayer(debit.terms().sender());
+        storeDebit(debit);
       }
 
       creditSequence = record.getCreditSequence();
       changed = true;
     }
     caughtUp &= creditSequence >= page.headSequence();
+  }
+
+  private void storeDebit(DebitEvidence debit) {
+    Address payer = debit.terms().sender();
+    // A link delivers in order, so a debit without a higher sequence is a repeat.
+    DebitEvidence previous = findLatestDebit(payer);
+    if (previous != null) {
+      if (previous.terms().sequence() >= debit.terms().sequence()) {
+        return;
+      }
+      store.put(createPreviousKey(debit), DebitEvidence.class, previous);
+    }
+    store.put(TrieKey.ofName("receipt/" + payer), DebitEvidence.class, debit);
+    checkPayer(payer);
   }
 
   private CompletableFuture<Void> readExits(LedgerHead head) {
@@ -217,6 +250,8 @@ public final class ExitChallenger implements AutoCloseable {
     List<Address> payers = stalePayers.stream().limit(MAX_PAYERS_PER_ROUND).toList();
     List<DebitEvidence> debits =
         payers.stream().flatMap(payer -> listOmittedDebits(payer).stream()).toList();
+    List<DebitEvidence> latestDebits =
+        payers.stream().map(payer -> Objects.requireNonNull(findLatestDebit(payer))).toList();
     return ledger
         .fileClaims(PaymentClaims.packDebits(debits), Deadline.after(loop, READ_TIMEOUT))
         .thenApply(
@@ -228,9 +263,11 @@ public final class ExitChallenger implements AutoCloseable {
                 return List.of();
               }
               changed |= !payers.isEmpty();
-              return payers.stream()
-                  .map(payer -> Objects.requireNonNull(findLatestDebit(payer)))
-                  .toList();
+              // A debit that was added meanwhile needs another round.
+              latestDebits.stream()
+                  .filter(debit -> !debit.equals(findLatestDebit(debit.terms().sender())))
+                  .forEach(debit -> stalePayers.add(debit.terms().sender()));
+              return latestDebits;
             });
   }
 
