@@ -11,6 +11,7 @@ import { verifyWhenConfirmed } from './confirmation.js';
 import { type CallOptions, ignoreTimeout } from './deadline.js';
 import { addTerms, DeliveryReader } from './deliveries.js';
 import { type Credit, CREDIT_CHAIN, type Debit, DEBIT_CHAIN } from './entries.js';
+import { hasErrorCode } from './http.js';
 import { Ledger } from './ledger.js';
 import type { Network } from './network.js';
 
@@ -109,7 +110,7 @@ export class Channel {
     });
   }
 
-  /** Returns the balance that the latest signed states prove, minus what an exit has paid. */
+  /** Returns the balance that the latest signed states prove, minus what an exit has paid. It includes held money. */
   getBalance(options: CallOptions = {}): Promise<bigint> {
     return this.runCall(options, async (signal) => {
       const callOptions = { ...options, signal };
@@ -118,6 +119,31 @@ export class Channel {
         this.#getExitPayout(callOptions),
       ]);
       return computeBalance(mergeTotals(evidence), exitPayout);
+    });
+  }
+
+  /** Returns the balance, with the part that holds reserve and the rest. No signature covers `held`. */
+  getAvailableBalance(
+    options: CallOptions = {},
+  ): Promise<{ balance: bigint; held: bigint; available: bigint }> {
+    return this.runCall(options, async (signal) => {
+      const callOptions = { ...options, signal };
+      const [balance, { exiting }, grants] = await Promise.all([
+        this.getBalance(callOptions),
+        this.getView(callOptions),
+        this.listGrants(callOptions).then(
+          (list) => list.grants,
+          (error: unknown) => {
+            // A zone of an earlier release has no holds.
+            if (hasErrorCode(error, 'not_found')) return [];
+            throw error;
+          },
+        ),
+      ]);
+      const held = grants
+        .filter(({ terms }) => terms.kind === 'hold')
+        .reduce((total, { terms, usage }) => total + terms.limits.periodLimit - usage.spent, 0n);
+      return { balance, held, available: exiting || held > balance ? 0n : balance - held };
     });
   }
 

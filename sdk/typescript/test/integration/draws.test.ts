@@ -143,7 +143,9 @@ test("this SDK and the CLI use each other's grants and split invoices", async ()
   const evidence = await shopper.placeHold({ ...hold, recipient: grant.grants.grant.terms.channel });
   await writeFile(join(cluster.directory, 'ride.json'), JSON.stringify(GrantEvidence.toJson(evidence)));
   await runWallet('hold capture ride.json 62.50');
+  assert.deepEqual(await shopper.getAvailableBalance(), { balance: 3750n, held: 3750n, available: 0n });
   await runWallet('hold void ride.json');
+  assert.deepEqual(await shopper.getAvailableBalance(), { balance: 3750n, held: 0n, available: 3750n });
   const shares = [{ recipient: shopper.address, amount: 50n }];
   const invoice = await shop.createInvoice({ amount: 200n, reference: 'order-1', shares });
   await runWallet(`pay ${invoice.uri} 2.00`);

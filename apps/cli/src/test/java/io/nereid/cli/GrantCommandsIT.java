@@ -1,5 +1,6 @@
 package io.nereid.cli;
 
+import static io.nereid.cli.MerchantServerIT.joinFields;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nereid.client.Wallet;
@@ -280,6 +281,10 @@ class GrantCommandsIT {
     runCommand(0, "wallet hold capture -w @taxi @h.json 12.50");
     assertThat(runCommand(0, "wallet hold list -w @alice").at("/grants/0/usage/spent").asString())
         .isEqualTo("6250");
+    assertThat(
+            joinFields(
+                runCommand(0, "wallet balance -w @alice"), "/balance", "/held", "/available"))
+        .isEqualTo("4750 3750 1000");
     runCommand(0, "wallet hold void -w @taxi @h.json");
 
     assertThat(runCommand(1, "wallet hold status -w @taxi @h.json").at("/status/state").asString())

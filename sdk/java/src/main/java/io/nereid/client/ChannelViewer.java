@@ -149,6 +149,11 @@ public final class ChannelViewer {
     return connection.await(() -> balance.excludeExitPayout(connection.getNetwork().getLedger()));
   }
 
+  /** Returns the part of the balance that holds reserve. No signature covers it. */
+  public long getHeldAmount() {
+    return connection.await(() -> reader.getHeldAmount(timeout));
+  }
+
   public ChannelEvidence getEvidence() {
     ChannelEvidence evidence = connection.await(() -> reader.getEvidence(timeout));
     storeLastCredit(Stream.ofNullable(evidence.credit()).toList());

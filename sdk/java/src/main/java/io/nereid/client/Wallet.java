@@ -216,6 +216,11 @@ public final class Wallet implements AutoCloseable {
     return connection.await(() -> core.getBalance(timeout));
   }
 
+  /** Returns the part of the balance that holds reserve. No signature covers it. */
+  public long getHeldAmount() {
+    return connection.await(() -> core.getReader().getHeldAmount(timeout));
+  }
+
   public Balance getStoredBalance() {
     importReceivedCredits();
     return connection.call(core::getStoredBalance);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.nereid.cli.CommandException;
 import io.nereid.cli.Output;
 import io.nereid.client.Amounts;
+import io.nereid.client.ChannelViewer;
 import io.nereid.client.Connection;
 import io.nereid.client.Wallet;
 import io.nereid.client.WalletDirectory;
@@ -12,6 +13,7 @@ import io.nereid.protocol.core.Address;
 import io.nereid.protocol.core.PublicKey;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +24,15 @@ import picocli.CommandLine.Option;
         "Prints the balance that the latest signed states prove, and stores that evidence.")
 @SuppressWarnings("NullAway.Init")
 final class BalanceCommand implements Callable<Integer> {
-  private record Result(@JsonUnwrapped Balance channel, String decimalBalance, String currency) {}
+  private record Result(
+      @JsonUnwrapped Balance channel,
+      String decimalBalance,
+      String currency,
+      @Nullable Long held,
+      @Nullable Long available) {}
+
+  /** Only the zone knows {@code heldAmount}. */
+  private record Reading(Balance balance, @Nullable Long heldAmount) {}
 
   private record AccountResult(
       Address address, long balance, String decimalBalance, String currency) {}
@@ -33,7 +43,7 @@ final class BalanceCommand implements Callable<Integer> {
 
   @Option(
       names = "--offline",
-      description = "Use only the stored evidence, which may be out of date.")
+      description = "Use only the stored evidence, which may be out of date and shows no holds.")
   boolean offline;
 
   @Option(
@@ -51,10 +61,22 @@ final class BalanceCommand implements Callable<Integer> {
       printAccount(amounts);
       return 0;
     }
-    Balance balance = read.delegationFile == null ? readOwnBalance() : readWithoutLock();
+    Reading reading = read.delegationFile == null ? readOwnBalance() : readWithoutLock();
+    Balance balance = reading.balance;
+    Long held = reading.heldAmount;
     output.printResult(
-        new Result(balance, amounts.toDecimal(balance.balance()), amounts.currency().code()),
+        new Result(
+            balance,
+            amounts.toDecimal(balance.balance()),
+            amounts.currency().code(),
+            held,
+            held == null ? null : balance.computeAvailable(held)),
         amounts.format(balance.balance())
+            + (held == null || held == 0
+                ? ""
+                : " (%s held, %s available)"
+                    .formatted(
+                        amounts.format(held), amounts.format(balance.computeAvailable(held))))
             + (balance.exiting() ? " (exiting; see 'nereid wallet exit-status')" : "")
             + (balance.inFlightCount() > 0
                 ? " (unresolved payments: " + balance.inFlightCount() + ")"
@@ -62,20 +84,22 @@ final class BalanceCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Balance readOwnBalance() {
+  private Reading readOwnBalance() {
     if (offline) {
-      return options.readWallet(options.timeout, Wallet::getStoredBalance);
+      return new Reading(options.readWallet(options.timeout, Wallet::getStoredBalance), null);
     }
     try {
-      return options.readWallet(Duration.ZERO, Wallet::getBalance);
+      return options.readWallet(
+          Duration.ZERO, wallet -> new Reading(wallet.getBalance(), wallet.getHeldAmount()));
     } catch (WalletDirectory.LockedException e) {
       return readWithoutLock();
     }
   }
 
-  private Balance readWithoutLock() {
+  private Reading readWithoutLock() {
     try (Connection connection = options.connect()) {
-      return read.createViewer(options, connection).getBalance();
+      ChannelViewer viewer = read.createViewer(options, connection);
+      return new Reading(viewer.getBalance(), viewer.getHeldAmount());
     }
   }
 

@@ -7,6 +7,7 @@ import io.nereid.protocol.api.BatchFormat;
 import io.nereid.protocol.api.ChannelEvidence;
 import io.nereid.protocol.api.ChannelView;
 import io.nereid.protocol.api.CompactPage;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.GrantList;
 import io.nereid.protocol.api.IncomingDebits;
 import io.nereid.protocol.api.IncomingTransfer;
@@ -92,6 +93,12 @@ public final class ChannelReader {
   /** Returns the zone's unsigned list of the channel's grants, with its policy. */
   public CompletableFuture<GrantList> listGrants(Duration timeout) {
     return getJson("/grants", Map.of(), GrantList.class, createDeadline(timeout));
+  }
+
+  /** Returns what holds reserve, by the zone's unsigned list. An earlier release has no holds. */
+  public CompletableFuture<Long> getHeldAmount(Duration timeout) {
+    return Futures.emptyOn(ErrorCode.NOT_FOUND, listGrants(timeout))
+        .thenApply(list -> list.map(GrantList::sumHolds).orElse(0L));
   }
 
   public CompletableFuture<ChannelEvidence> getEvidence(Duration timeout) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * A channel's balance in minor units.
  *
  * @param balance the signed {@code totals}' balance, minus the payouts of the channel's exit.
- *     Without the zone, it is 0 from the exit on, since the ledger may have paid it
+ *     Without the zone, it is 0 from the exit on, since the ledger may have paid it. It includes
+ *     held money: see {@link #computeAvailable}
  * @param inFlightCount transfers that this wallet signed and whose outcome it does not know yet
  */
 public record Balance(
@@ -62,6 +63,11 @@ public record Balance(
     }
     return Futures.emptyOn(ErrorCode.UNAVAILABLE, ledger.findExit(address, EXIT_READ_TIMEOUT))
         .thenApply(answer -> answer.flatMap(exit -> exit).map(this::subtractPayout).orElse(this));
+  }
+
+  /** Returns what the channel can pay while holds reserve {@code heldAmount}. */
+  public long computeAvailable(long heldAmount) {
+    return exiting ? 0 : Math.max(0, balance - heldAmount);
   }
 
   private Balance subtractPayout(ExitView exit) {

@@ -13,6 +13,9 @@ import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.Receipt;
+import io.nereid.protocol.grant.DrawRequest;
+import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
@@ -24,6 +27,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever relays a search cannot make a wallet miss an earlier payment. */
 class LyingGatewayTest {
@@ -46,6 +50,33 @@ class LyingGatewayTest {
     assertThatThrownBy(() -> restored.getPayment(shop, "rent"))
         .isInstanceOf(VerificationException.class);
     assertThat(shop.getBalance()).isEqualTo(1_071);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/bug-unsigned-grant-end.md",
+      withExceptions = AssertionError.class)
+  void endOfAnotherGrantDoesNotMakeAPaidChargeUnpaid() {
+    Payee payee = shop.getCore().getPayee();
+    GrantChain live = createMandate("live");
+    GrantChain ended = createMandate("ended");
+    shop.join(payee.charge(live, 10, "january", TIMEOUT)).toReceipt().orElseThrow();
+    shop.join(payee.endMandate(ended, TIMEOUT));
+    DrawRequest other = DrawRequest.sign(ended, 10, "other", Hash.ZERO, shop.getSigner().key());
+    shop.rewriteRequests(
+        request ->
+            request.path().equals("/v1/draws/prepare")
+                ? SimulatedCluster.createPost(request.path(), other)
+                : request);
+
+    assertThat(shop.join(payee.charge(live, 10, "january", TIMEOUT)).status())
+        .isNotEqualTo(Status.ABANDONED);
+  }
+
+  private GrantChain createMandate(String label) {
+    MandateOptions options =
+        new MandateOptions(shop.getAddress(), new Limits(60, 100, 0), Duration.ofHours(1), label);
+    return alice.join(alice.getCore().createMandate(options, TIMEOUT)).grants();
   }
 
   @Test
