@@ -52,8 +52,10 @@ if the last two states were its own. The first conflict after that still costs t
 
 The other cost is that a wallet whose zone is down behind a live gateway now sends its transfer, and reports `unknown` where the read gave `not_sent`. A running Java wallet already did so for a minute after each read.
 
-**Not met: an exited home channel still searches every zone** before it reports `channel_exiting`, since the key may have moved and paid. Beside a lost zone that call is `not_sent`, and `HealedPhase` excuses that, as it does for every exited wallet.
-Such a call can pay nothing, so only its wording waits. Each remedy needs a record of the move that the exited wallet can read without the new zone:
+**An exited home channel still searches every zone once** before it reports `abandoned`, since the key may have moved and paid. If a zone is silent, the call ends with that search (10 s in Java, about 6 s in TypeScript),
+as `not_sent` with the reason `channel_exiting`: this channel has not paid the reference and never will, and another one may have. `HealedPhase` takes that as a verdict, checks it against the channel's chain, and gives a new key no longer deadline.
+A shorter limit on the whole search was rejected: on a slow link with many zones, it would replace the exact answer on a healthy network. A lookup beside a silent zone is still `unknown`.
+An immediate `abandoned` needs a record of the move that the exited wallet can read without the new zone:
 
 | Record | Why not |
 | --- | --- |
@@ -66,7 +68,7 @@ machines of 4 cores, and 2,500 usual visits a second. All 380,259 payments becam
 No run at that rate without the launch was made, and none at full size. A new wallet reads its view and its evidence at once, and so opens two connections.
 
 **Tests.** `HomeZoneTest`, `RequestCountTest`, `home-zone.test.ts`, and `test-vectors/keys.json`, which a script made with OpenSSL and neither SDK. `RandomFaultTest.paysEachReferenceOnceAcrossZones` runs copies in three zones and an exit under
-faults: 100 seeds pass. Its first version also passed without rule 2, since the home channel nearly always paid first; the other copies now start earlier, and 1 of its 8 default seeds fails without that rule. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it while its home channel is open.
+faults: 100 seeds pass. Its first version also passed without rule 2, since the home channel nearly always paid first; the other copies now start earlier, and 1 of its 8 default seeds fails without that rule. Every other honest wallet of the simulation has a home zone, and `HealedPhase` excuses no wait of it.
 
 **Cost.** A key cannot start in another zone without an exit, so an unfunded one is replaced rather than moved. A restore cannot tell a phrase of another network from that of an unused wallet.
 

@@ -1,6 +1,7 @@
 # A key without a home zone cannot pay while another zone is silent with its watchtowers (open)
 
 New keys [have a home zone](../home-zone.md), and no longer wait. This entry holds for the keys of earlier releases, and for a key that has left its home.
+An exited channel ends a payment after one search, as `not_sent` with the reason `channel_exiting`.
 
 **Found by** a model-run review of the known faults.
 

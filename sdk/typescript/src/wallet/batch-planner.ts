@@ -31,6 +31,8 @@ export interface BatchPlan {
   readonly transfers: { call: PaymentCall; unsigned: UnsignedSubmission }[];
   /** The first call whose result depends on the outcomes of `transfers`, and all later ones. */
   deferred: readonly PaymentCall[];
+  /** Present if the channel has exited, and another one of the key may have paid the `abandoned` calls. */
+  readonly searchFailure?: Error;
 }
 
 interface Head {
@@ -102,13 +104,14 @@ export class BatchPlanner {
     const cachedHead = this.#findRecentHead() ?? this.#restoreHead();
     let head = cachedHead;
     let debits: readonly (Debit | undefined)[];
+    let searchFailure: Error | undefined;
     if (head) {
       debits = await this.lookup.findDebits(payments, getSequence(head.evidence.state), signal);
     } else {
-      const { view, evidence, ...lookup } = await this.lookup.readHead(payments, signal);
+      const { view, evidence, ...lookup } = await this.lookup.readHead(payments, signal, true);
       const clockOffset = Number(view.zoneTime) - performance.now();
       head = this.#head = { evidence, isExiting: view.exiting, clockOffset, confirmedAt: Date.now() };
-      debits = lookup.debits;
+      ({ debits, searchFailure } = lookup);
       this.#needsRead = false;
       if (this.getUptimeMillis)
         this.state.zoneTime = {
@@ -136,7 +139,7 @@ export class BatchPlanner {
       const refundedTotal = await this.lookup.sumRefunds(refundOf.id, recipient, headSequence, signal);
       refundable.set(call, refundOf.amount - refundedTotal);
     });
-    const plan = { ...this.#buildTransfers(newCalls, head, refundable), duplicates };
+    const plan = { ...this.#buildTransfers(newCalls, head, refundable), duplicates, searchFailure };
     const { otherChannels } = this.lookup;
     // The flag is permanent, so it follows a search that found no other channel's.
     if (plan.transfers.length > 0 && otherChannels.needsSearchAfterFlag()) {
@@ -152,7 +155,9 @@ export class BatchPlanner {
   #findRecentHead(): Head | undefined {
     const head = this.#head;
     // The wall clock also counts the time that a phone was suspended.
-    const isRecent = head && Math.abs(Date.now() - head.confirmedAt) <= MAX_HEAD_AGE_MILLIS;
+    // An exited channel signs nothing, and its calls need a read in any case.
+    const isRecent =
+      head && !head.isExiting && Math.abs(Date.now() - head.confirmedAt) <= MAX_HEAD_AGE_MILLIS;
     return isRecent && getSequence(head.evidence.state) === this.state.sequence ? head : undefined;
   }
 

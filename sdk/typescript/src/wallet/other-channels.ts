@@ -54,12 +54,14 @@ export class OtherChannels {
 
   /**
    * Returns the debit of each of `payments` in another zone. `ownHead` completes once the state holds the
-   * head and the exit of the wallet's own channel.
+   * head and the exit of the wallet's own channel. With `failsAfterExit`, an exited wallet throws
+   * a `TimeoutError` once a zone has been silent for one search.
    */
   async findDebits(
     payments: readonly PaymentKey[],
     ownHead: Promise<unknown> | undefined,
     signal: AbortSignal,
+    failsAfterExit = false,
   ): Promise<(Debit | undefined)[]> {
     const { state } = this;
     // A random reference has no earlier payment.
@@ -69,7 +71,7 @@ export class OtherChannels {
     const followsFlag = this.#isOwnFlagSet;
     const wasClosed = this.#isOwnChannelClosed();
     const needsSearch = this.#needsSearch();
-    if (needsSearch) await this.#searchEveryZone(signal);
+    if (needsSearch) await this.#searchEveryZone(signal, failsAfterExit);
     const zones = state.earlierZones ?? [];
     const endsKnown = await mapConcurrently(zones, (zone) => this.#checkChannel(zone, ownHead, signal));
     const searchedZones = zones.filter((zone) => state.earlierZones?.includes(zone));
@@ -77,7 +79,8 @@ export class OtherChannels {
       this.keyChannels.findDebit(searchedZones, payment, signal),
     );
     await ownHead;
-    if (!wasClosed && this.#isOwnChannelClosed()) return this.findDebits(payments, undefined, signal);
+    if (!wasClosed && this.#isOwnChannelClosed())
+      return this.findDebits(payments, undefined, signal, failsAfterExit);
     if (needsSearch && state.sequence > 0n) state.isSearchFinal = true;
     const silentZones = zones.filter((_, index) => !endsKnown[index]);
     const needsEnds = hasReferences ? debits.includes(undefined) : state.sequence === 0n;
@@ -166,7 +169,7 @@ export class OtherChannels {
   }
 
   /** Repeats only the reads that got no answer, so that it makes progress on a slow link. */
-  async #searchEveryZone(signal: AbortSignal): Promise<void> {
+  async #searchEveryZone(signal: AbortSignal, failsAfterExit: boolean): Promise<void> {
     const { state, keyChannels } = this;
     const isFirstSearch = !state.earlierZones;
     let zones = (await keyChannels.fetchOtherZones(this.#zone, signal)).filter(
@@ -182,6 +185,7 @@ export class OtherChannels {
         this.failure = new TimeoutError(
           `cannot search for the key's earlier payments: the watchtowers of zone ${zones.join(', ')} do not answer`,
         );
+        if (failsAfterExit && state.hasExit) throw this.failure;
       }
     }
     if (isFirstSearch || foundZones.length > 0) await state.addEarlierZones(foundZones);

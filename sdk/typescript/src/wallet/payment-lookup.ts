@@ -25,6 +25,8 @@ export interface Lookup {
   readonly evidence: ChannelEvidence;
   /** For each payment, its debit. If there is none, no state up to `evidence` pays it. */
   readonly debits: readonly (Debit | undefined)[];
+  /** Present if `debits` covers only the wallet's own channel, which has exited. */
+  readonly searchFailure?: TimeoutError;
 }
 
 /** Finds out which payments the key has made. It never signs or sends one. */
@@ -43,7 +45,12 @@ export class PaymentLookup {
   }
 
   /** Reads the channel's head and looks for `payments`, in one round trip if they are few. */
-  async readHead(payments: readonly PaymentKey[], signal: AbortSignal): Promise<Lookup> {
+  async readHead(
+    payments: readonly PaymentKey[],
+    signal: AbortSignal,
+    allowsSearchFailure = false,
+  ): Promise<Lookup> {
+    let searchFailure: TimeoutError | undefined;
     const knownSequence = this.state.sequence;
     const isConcurrent = payments.length < MIN_SCAN_PAYMENT_COUNT;
     const ownHead = Promise.all([this.#readView(signal), this.channel.getEvidence({ signal })]);
@@ -52,7 +59,14 @@ export class PaymentLookup {
       isConcurrent
         ? Promise.all(payments.map((payment) => searchDebit(this.channel.debits, payment, { signal })))
         : undefined,
-      this.otherChannels.findDebits(payments, ownHead, signal),
+      this.otherChannels
+        .findDebits(payments, ownHead, signal, allowsSearchFailure)
+        .catch(async (error: unknown): Promise<Debit[]> => {
+          const isSilence = allowsSearchFailure && error instanceof TimeoutError && !signal.aborted;
+          if (!isSilence || !(await ownHead)[0].exiting) throw error;
+          searchFailure = error;
+          return [];
+        }),
     ]);
     const sequence = getSequence(evidence.state);
     // Signing on a rolled-back head could pay a reference twice.
@@ -65,7 +79,12 @@ export class PaymentLookup {
     const debits = searches?.every(({ debit, headSequence }) => debit ?? headSequence >= sequence)
       ? searches.map(({ debit }) => debit)
       : await this.index.findDebits(payments, sequence, signal);
-    return { view, evidence, debits: debits.map((debit, index) => debit ?? movedDebits[index]) };
+    return {
+      view,
+      evidence,
+      debits: debits.map((debit, index) => debit ?? movedDebits[index]),
+      searchFailure,
+    };
   }
 
   /** Looks for `payments` up to a known head. */

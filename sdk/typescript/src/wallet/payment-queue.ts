@@ -177,14 +177,17 @@ export class PaymentQueue {
       for (const call of blockedCalls) call.cancellation = isAnswered ? 'answered' : undefined;
       this.#planner.invalidateHead();
     }
-    const { duplicates, abandoned, transfers, deferred } = await this.#repeatFinder.searchDuring(
-      this.#planner.planBatch(calls, signal),
-    );
+    const { duplicates, abandoned, transfers, deferred, searchFailure } =
+      await this.#repeatFinder.searchDuring(this.#planner.planBatch(calls, signal));
     // Bounds the lookups that are repeated for deferred calls.
     if (deferred.length > 0) this.#batchSize = transfers.length;
     for (const { call } of [...duplicates, ...abandoned]) remainingCalls.delete(call);
     for (const { call, debit } of duplicates) this.#completeCall(call, debit.record, debit.id);
-    for (const { call, reason } of abandoned) this.#abandonCall(call, { status: 'abandoned', reason });
+    for (const { call, reason } of abandoned) {
+      if (searchFailure && !call.mayBePaid())
+        call.settle({ status: 'not_sent', reason: 'channel_exiting', cause: searchFailure });
+      else this.#abandonCall(call, { status: 'abandoned', reason });
+    }
 
     const batch = await Promise.all(
       transfers.map(async ({ call, unsigned }) => ({

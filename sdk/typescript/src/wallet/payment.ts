@@ -85,7 +85,12 @@ export type PaymentOutcome =
   | Abandoned
   | Unknown
   /** This call paid nothing and never will. An earlier call or another device may have paid. */
-  | { readonly status: 'not_sent'; readonly cause: unknown };
+  | {
+      readonly status: 'not_sent';
+      /** This channel has not paid and never will, but a silent zone may hold the key's payment. */
+      readonly reason?: 'channel_exiting';
+      readonly cause: unknown;
+    };
 
 /** The result of a call that pays. */
 export type PaymentResult = PaymentTerms & PaymentOutcome;

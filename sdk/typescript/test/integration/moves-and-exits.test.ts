@@ -233,6 +233,24 @@ describe('a key with channels in two zones', { concurrency: true }, () => {
       assert.deepEqual([balanceInOutage, await shop.getBalance()], [140n, 210n]);
     });
 
+  test("reports the exit of a home channel while a moved copy's zone and its watchtowers are unreachable", async () => {
+    const key = SigningKey.generate({ homeZone: 0 });
+    const { rent } = await createPayer();
+    const tea = { ...rent, reference: 'tea' };
+    const fault = createFault(new RegExp(formatAddress(1, key.publicKey)));
+    const home = await openWallet(cluster, { key, fetch: fault.fetch, balance: 1000n });
+    assertStatus(await home.pay(rent), 'final');
+    await exitChannel(home);
+    assertStatus(await (await moveKey(key)).pay(tea), 'final');
+
+    const result = await home.pay(tea, { timeoutMillis: 60_000 });
+    assert.equal(result.status === 'not_sent' && result.reason, 'channel_exiting');
+    assertStatus(await home.pay(rent), 'final');
+    fault.isActive = false;
+    assertStatus(await home.pay(tea), 'final');
+    assertStatus(await home.pay({ ...rent, reference: 'cake' }), 'abandoned');
+  });
+
   test('pays with a generated key without a home zone while another zone and its watchtowers are unreachable', () =>
     expectFailure('journal/bugs/bug-new-key-waits-for-every-zone.md', async () => {
       const key = SigningKey.generate();

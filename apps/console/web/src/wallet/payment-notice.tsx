@@ -38,7 +38,11 @@ function describeOutcome(
         `It may still be paid. ${isDraw ? 'A repeat pays it at most once.' : 'This wallet keeps checking.'}`,
       ];
     case 'not_sent':
-      return ['critical', `${amount} was not sent.`, 'No money moved.'];
+      return [
+        'critical',
+        `${amount} was not sent.`,
+        'reason' in outcome && outcome.reason ? ABANDON_MESSAGES[outcome.reason] : 'No money moved.',
+      ];
     case 'reclaimed':
       return ['warning', `${amount} was returned.`, "The recipient's zone was sealed first."];
     case 'not_found':

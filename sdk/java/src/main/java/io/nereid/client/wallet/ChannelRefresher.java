@@ -24,6 +24,7 @@ final class ChannelRefresher {
   private final ZoneClock clock;
   private final HistoryIndexer history;
   private final OtherChannels otherChannels;
+  private boolean hasChainEnded;
 
   ChannelRefresher(
       NetworkClient network,
@@ -40,6 +41,11 @@ final class ChannelRefresher {
     this.clock = clock;
     this.history = history;
     this.otherChannels = otherChannels;
+  }
+
+  /** Returns whether the zone has shown the channel's exit, and the store has its last state. */
+  boolean hasChainEnded() {
+    return hasChainEnded;
   }
 
   ChannelReader getZoneReader() {
@@ -82,6 +88,7 @@ final class ChannelRefresher {
         view -> {
           clock.setTime(view.zoneTime());
           store.getOrphans().removeExpired(view);
+          hasChainEnded |= view.exiting();
           storeExitFlag(view);
         });
   }

@@ -131,6 +131,8 @@ final class PaymentQueue implements Pipeline.Listener {
       failCall(call, conflict);
     } else if (transfer != null && transfer.record != null) {
       pipeline.report(call, call.createResult(transfer.record));
+    } else if (isUnpaidByEndedChain(call)) {
+      call.complete(PaymentResult.ofExitedChannel(call.payment, cause));
     } else {
       call.complete(
           transfer != null || wallet.findOrphan(call.key) != null
@@ -138,6 +140,14 @@ final class PaymentQueue implements Pipeline.Listener {
               : PaymentResult.ofNotSent(call.payment, cause));
     }
     onProgress();
+  }
+
+  /** Returns whether only another channel of the key can have paid {@code call}'s reference. */
+  private boolean isUnpaidByEndedChain(PaymentCall call) {
+    return wallet.refresher().hasChainEnded()
+        && call.searchedSequence >= store.getGapEnd()
+        && pipeline.findTransfer(call.key) == null
+        && wallet.findOrphan(call.key) == null;
   }
 
   /** Completes once no transfer is in flight, and the next one would follow the latest state. */
@@ -502,6 +512,12 @@ final class PaymentQueue implements Pipeline.Listener {
               && !(failure instanceof ZoneSealedException)) {
             List.copyOf(queue).forEach(call -> failQueuedCall(call, failure));
           }
+          // No later search could let these calls pay, so they wait for only one.
+          queue.stream()
+              .filter(call -> call.priorRefreshCount < startedRefreshCount)
+              .filter(this::isUnpaidByEndedChain)
+              .toList()
+              .forEach(this::endCall);
           onProgress();
         });
   }

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * the status is {@code PENDING} until every part is final.
  *
  * @param duplicate true if the transfer was signed for an earlier request with the same reference
- * @param reason present exactly if the status is {@code ABANDONED}
+ * @param reason present if the status is {@code ABANDONED}. With {@code NOT_SENT} it is absent, or
+ *     {@code CHANNEL_EXITING}: this channel has not paid and never will, but another one of the key
+ *     may have
  * @param message the cause, if the status is {@code ABANDONED}, {@code UNKNOWN} or {@code
  *     NOT_SENT}, or if {@link #isFinalityUnknown}
  * @param debit present once the sender's zone has signed
@@ -114,6 +116,16 @@ public record PaymentResult(
 
   static PaymentResult ofNotSent(Payment payment, String message) {
     return new PaymentResult(Status.NOT_SENT, payment, false, null, message, null, null);
+  }
+
+  /** {@code cause} is why the key's other channels could not be searched. */
+  static PaymentResult ofExitedChannel(Payment payment, String cause) {
+    AbandonReason reason = AbandonReason.CHANNEL_EXITING;
+    String message =
+        reason.getDescription()
+            + ", and whether the key has paid from another zone is unknown: "
+            + cause;
+    return new PaymentResult(Status.NOT_SENT, payment, false, reason, message, null, null);
   }
 
   PaymentResult withStatus(Status newStatus) {

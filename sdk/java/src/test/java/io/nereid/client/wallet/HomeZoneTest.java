@@ -100,6 +100,28 @@ class HomeZoneTest {
   }
 
   @Test
+  void exitedHomeChannelReportsItsExitWhileTheZoneOfAMovedCopyIsSilent() {
+    alice.fund(100).pay(shop, 70, "rent");
+    exit(alice);
+    alice.restoreInZone(1).fund(100).pay(shop, 5, "tea");
+    listHosts(1).forEach(Host::pause);
+
+    for (TestWallet home : List.of(alice, alice.restoreFromKey())) {
+      Duration start = simulation.getElapsedTime();
+      Payment tea = new Payment(shop.getAddress(), 5, "tea");
+      PaymentResult result = home.join(home.getCore().pay(tea, Duration.ofSeconds(100)));
+      assertThat(result.status()).isEqualTo(Status.NOT_SENT);
+      assertThat(result.reason()).isEqualTo(AbandonReason.CHANNEL_EXITING);
+      assertThat(simulation.getElapsedTime().minus(start)).isLessThan(Duration.ofSeconds(11));
+      assertThat(home.pay(shop, 70, "rent").duplicate()).isTrue();
+    }
+    listHosts(1).forEach(Host::resume);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(alice.pay(shop, 5, "tea").duplicate()).isTrue();
+    assertThat(alice.pay(shop, 5, "cake").status()).isEqualTo(Status.ABANDONED);
+  }
+
+  @Test
   void onlyOneChannelPaysAfterTheHomeChannelHasClosed() {
     exit(alice.fund(1));
     alice.restoreInZone(1).fund(100).pay(shop, 70, "rent");

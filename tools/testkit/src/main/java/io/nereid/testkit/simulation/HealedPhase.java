@@ -198,7 +198,7 @@ final class HealedPhase {
             (payment, result) -> {
               StateRecord record = records.get(payment.reference());
               boolean isConsistent =
-                  result.status() == Status.ABANDONED
+                  (result.status() == Status.ABANDONED || result.status() == Status.NOT_SENT)
                       ? record == null
                       : record != null && record.state().debit().equals(result.debit());
               if (!isConsistent) {
@@ -282,12 +282,12 @@ final class HealedPhase {
   }
 
   /**
-   * A key that has no open home channel may have paid in a zone whose history is lost. Without its
-   * store, before its first payment or after its exit, it must sign nothing until the fallback
-   * shows that nobody can tell (docs/payments.md).
+   * A key without a home zone may have paid in a zone whose history is lost. Without its store,
+   * before its first payment or after its exit, it must sign nothing until the fallback shows that
+   * nobody can tell (docs/payments.md).
    */
   private Duration getUnsentDeadline(HonestWallet wallet) {
-    if (wallet.hasHomeZone() && !wallet.isExiting()) {
+    if (wallet.hasHomeZone()) {
       return PROGRESS_BOUND;
     }
     Duration deadline = PROGRESS_BOUND;

@@ -216,7 +216,9 @@ final class HonestWallet {
           if (result.status() == Status.PENDING) {
             pendingPayments.add(payment);
           }
-          if (Set.of(Status.UNKNOWN, Status.PENDING, Status.NOT_SENT).contains(result.status())) {
+          // With a reason, the channel has exited and can never pay it.
+          if (Set.of(Status.UNKNOWN, Status.PENDING, Status.NOT_SENT).contains(result.status())
+              && result.reason() == null) {
             loop.schedule(RETRY_DELAY, () -> requestPayment(current, payment));
           } else {
             recordVerdict(result);
@@ -235,7 +237,7 @@ final class HonestWallet {
     AbandonReason reason = result.reason();
     context.traceEvent(
         payment.reference() + " is " + result.status() + (reason == null ? "" : ": " + reason));
-    if (reason == null) {
+    if (reason == null || result.status() == Status.NOT_SENT) {
       context.coverage().increment("payment", result.status());
     } else {
       context.coverage().increment("payment.abandoned", reason);
