@@ -198,3 +198,41 @@ The capacity is at least 750, so **2.7 times that leaves at most 78 to 87%, whic
 - **The deleted pacer's test met 90% only because its refusals were free.** That target needs a refusal to cost at most 2% of a visit, which is less than the kernel's accept and close. Real gateways lose less than the model, probably because long iterations make each visit cheaper.
 - **Admission by iterations oscillates if a visit's later work exceeds its handshake.** Each half second's admissions then displace more than their own number in the next. The pacer had held that case to 20 ms.
   The real runs do not show it clearly, since their p99 is under 5.5 times their median. A limit on the growth of the rate would damp it, but the pacer was such a limit, and it refused ordinary load at full size. It was not tried again without separate machines.
+
+## What prolongs a restart
+
+Two gateways shared one core, and took 45% of it when warm, for 450 visits a second and 6,000 streams. That is the full size's ratio of streams to visits, but each has about a third of the CPU for its start and its compiler.
+One zone's seven other processes and the generator shared three cores. Times count from the SIGKILL, and the processes started 1 s later.
+
+**Cold code is the largest cause, and not the retries.** With only the gateways restarted, one of them spent its time as follows, 24 to 32 s later:
+
+| Work | Share |
+| --- | --- |
+| The compilers, at nice 5 | 38% |
+| Visits and streams on the loop and its workers, mostly in profiled code | 44% |
+| Accepting and refusing connections | 7% |
+| The vector verifier's warm-up, which a gateway never uses | 6%, and about 20% in the next 12 s |
+| The collector | 5% |
+
+Two wastes are removed: that warm-up, and a start [without the class archive](bugs/bug-zgc-nodes-ignore-the-class-archive.md). The runs of all nodes alternated.
+
+| Restarted | Build | First payment, s | 95% of the streams, s | First second with a median under 200 ms, s | Final |
+| --- | --- | --- | --- | --- | --- |
+| The gateways | Before, with a profiler | 13 | 55 | Not in 54 | 61% |
+| | Both changes | 11 | 57 | 51 | 65% |
+| All nodes | Before | 48; 37 | 33; 31 | Not in 60; 59 | 28%; 38% |
+| | Both changes | 30; 33 | 28; 28 | 40; 43 | 53%; 47% |
+
+**The 20 s are still missed**, and the full size was not run again. The changes were not timed apart here. With all nodes restarted, the starved generator dropped 36 to 62% of the visits, so those rows show the servers' start more than the gateways' backlog.
+
+The compiler's options ran side by side, on the two gateways with equal shares of the core, once each:
+
+| Options | Responses 41 to 43 s after the kill, default; with them | Verdict |
+| --- | --- | --- |
+| `Tier3DelayOn=0` and `Tier3DelayOff=0`, for less profiled code | 19,520; 19,325 | No gain |
+| `InlineSmallCode=1000` | 20,058; 22,148, after 39 s | A quarter less compiling, and the same CPU a visit at 275 a second. Not adopted, since the peak's cost is unmeasured |
+| The zone servers' medium inlining | 23,294; 27,112 | Not adopted |
+| `less-inlining.options` | 18,254; 29,362 | **1.6 times the work**, but it costs [5 to 9% in every later second](gateway-edge.md#on-separate-machines). Not adopted; an operator who prefers the restart can put those three lines in a gateway's `jvm.options` |
+
+The generator overstates the misses. It fixes a transfer's expiry, 20 s ahead, at the scheduled send, so a visit that connects later is refused as `expired`, and one that is 30 s late still connects. The SDK's wallet
+sets the expiry when it signs, and gives up at its timeout. That was left, so that the runs stay comparable.
