@@ -228,3 +228,7 @@ The scheduler's own settings cannot be read on these machines, so its search for
 | An hour of 30,000 a second on one triple, archiving to five machines | **Stopped after 10 minutes**, since the disks would have filled. The logs had grown by 18.8 GB, and 3.2 to 4.3 GB were trimmed, in about half of that time | Two threads archive, and each waits for its uploads and their checks in turn. Three triples would each have a third of the load, which was not run |
 | 60,000 wallet payments a second | Not run | Two thirds of the servers were overloaded by 30,000 when [a site was lost](lost-site.md#on-separate-machines) |
 | TigerBeetle 6f8e6b5, three replicas, 215,000 Zipf accounts | 200,000, 158,000 and 110,000 a second in batches of 8,189; 43,000 in batches of 300, with a p99 of 101 ms | It is closed loop, and ran on three of the batching run's servers just afterwards |
+
+## The round's last runs
+
+The questions for separate machines: what are the slowest payments and the stall waiting for? Why is a site's return worse than its loss? Which machines saturate at 60,000 wallet payments a second? Does archiving keep up for an hour on three triples, and the feed at the peak?
