@@ -112,8 +112,8 @@ The code differs from it, or adds to it, in these points:
 | Continuity needs both the author and the holder, at one time | The plan was that whoever joins through a continuous holder is continuous. Two restored replicas beside a lagging, continuous one then sign a height again, after one of them has left a record and restarted (`DoubleFaultTest.recordOfARestoredReplicaLetsNoLaggingHolderSign`) |
 | Two continuous peers also pass continuity on | A zone without a quorum of watchtowers executes no batch, so restarts in turn lost it for good |
 
-**The price** is a new wait. If A is cut off for a second and C is then lost, A and B used to go on when A returned, and now wait for C or its replacement. `FaultSchedule` therefore waits for the readmissions
-before it cuts a replica off to check progress. Heartbeats add ten small messages a second to each replica, and the numbers 20 bytes to each message.
+**The price** is a new wait. If A is cut off for a second and C is then lost, A and B used to go on when A returned, and now wait for C or its replacement. That is [an open bug](bugs/bug-returning-replica-waits-for-readmission.md), which `stale-file` meets.
+Heartbeats add ten small messages a second to each replica, and the numbers 20 bytes to each message.
 `RaftLogBenchmark` with 1,000 entries of 2 KB a second, on four shared cores, shows no cost: in three alternating runs, 572, 528 and 400 µs of CPU an entry before, and 480, 507 and 486 after. The median commit took 0.48 to 0.52 ms, and 0.51 to 0.54.
 
 Each rule was removed from the code, one at a time. Random schedules again miss many.

@@ -21,3 +21,6 @@ and a node that finds its own certificate revoked hands over as on SIGTERM.
 A replica's directory held every generation of its zone's key, and a replaced one can still forge evidence for old heights. `replace` and `move-replica` now delete those that the ledger has replaced.
 
 Left as it was: `add-zone` still installs `client.json` on every node, and a zone's new key and `support.json` are still copied.
+
+Letting a restarted node take added zones from its fetched topology was considered by reading, and not built. The fetched file is in the data directory, so a node that later lost its disk would start with
+too few zones and halt, where it now recovers by itself. `register-zone` also takes a watchtower's zone count as evidence that it has its new `watchtower.key`.

@@ -61,6 +61,7 @@ final class Grants implements Scenario {
   private static final Limits LIMITS = new Limits(AMOUNT, 20 * AMOUNT, 1_000);
 
   private static final int CAPPED_PAYMENTS = 4;
+  private static final int MAX_CAPPED_ATTEMPTS = 1_000;
   private static final Limits CAPPED_LIMITS = new Limits(AMOUNT, CAPPED_PAYMENTS * AMOUNT, 0);
 
   /** More than a round can capture, so that some of it is always held. */
@@ -170,6 +171,10 @@ final class Grants implements Scenario {
   private void payUntilRefused(ChaosRun run, Phone phone, Address shop) {
     int finalCount = 0;
     for (int index = 0; finalCount <= CAPPED_PAYMENTS; index++) {
+      if (index == MAX_CAPPED_ATTEMPTS) {
+        run.require(false, "GrantLimit", "none of a phone's " + index + " payments met its limit");
+        return;
+      }
       Wallet wallet = index % 2 == 0 ? phone.wallet : phone.copy;
       Payment payment = new Payment(shop, AMOUNT, phone.grantId + "/" + index, null);
       PaymentResult result = payUntilDecided(wallet, payment);
