@@ -55,7 +55,7 @@ each zone had more than its share of 32 payments to that merchant in flight, so 
 
 | Change | Its own effect |
 | --- | --- |
-| One token verifier for a group | Each zone's own had batches of two or three, and took 0.16 of a core at 2,400 tokens a second. One for the group took 0.11 at 3,100, with 5 ms between batches. That is now 10 ms |
+| One token verifier for a group | Each zone's own had batches of two or three, and took 0.16 of a core at 2,400 tokens a second. One for the group took 0.11 at 3,100, with 5 ms between batches. That is now 10 ms. A fixed 10 ms made each of one client's consecutive reads take that long, so it is 2 ms for each token of the last batch, up to 10 |
 | The tokens' hashes in an array, instead of the tokens in a set | Not measured alone. Comparing tokens had been 5% of the client loop |
 | A heap target of 3,500 MiB instead of 1,280, on one of three servers | The young collector took 0.033 of a core against 0.066, and the server had 30 safepoints against 125. It took 3.7 GiB against 3.0. The default for 16 zones is now 2,000, between the two |
 | `FreqInlineSize` 150, `MaxInlineLevel` 10 and `InlineSmallCode` 1,500, on one of three servers of one machine | The leading, following and client loops took 227, 51 and 75 ms a second, against 237, 55 and 82. The JVM's defaults gained no more, and compiled for 21 s against 16 and 12 |

@@ -73,7 +73,7 @@ A payee signs whole transfers, so that every signature still covers a state, but
 The first version kept voided holds in the queue of turns, so a payer could queue any number by placing and voiding them; 40 of them kept a capture waiting for the whole 3 s of a test. Now only logged holds wait.
 A wrong guess was that refused transfers of the whole balance would starve a large capture through the net debit shares: at 4 a millisecond it was still final within 3 s.
 
-**Left.** Consecutive calls take 10 ms even when they only read, since `prepare` and the status share the leader's batches of read tokens; the fastest first call took 2 ms.
+**Left.** Consecutive calls take 10 ms even when they only read, since `prepare` and the status share the leader's batches of read tokens; the fastest first call took 2 ms. That wait has since become [2 ms for each token](client-loop.md) of the last batch.
 A refusal near the net debit cap can still show whether a title covers an amount above the sender's share. A hold reserves nothing of a policy's limit.
 
 ## Faults found by a model-labelled review

@@ -24,8 +24,14 @@ public final class ReadAuthorizer {
   private static final int HASH_WORDS = Hash.BYTES / Long.BYTES;
   private static final Codec<ReadAuthorization> CODEC = Codec.of(ReadAuthorization.class);
 
-  /** A verification starts this long after the last one, or once it has a full batch. */
-  private static final long INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+  /** A verification starts at most this long after the last one, or once it has a full batch. */
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /**
+   * For each check of the last verification. From 500 checks a second the interval thus grows to
+   * its maximum, and one client's consecutive reads do not wait.
+   */
+  private static final long INTERVAL_NANOS_PER_CHECK = Duration.ofMillis(2).toNanos();
 
   private static final int FULL_BATCH_SIZE = 32;
   private static final int MAX_QUEUE_LENGTH_FOR_ORDERS = 16_384;
@@ -104,7 +110,8 @@ public final class ReadAuthorizer {
       }
       return;
     }
-    nextStartNanos = loop.nanoTime() + INTERVAL_NANOS;
+    nextStartNanos =
+        loop.nanoTime() + Math.min(MAX_INTERVAL_NANOS, queue.size() * INTERVAL_NANOS_PER_CHECK);
     List<Check> checks = queue;
     queue = new ArrayList<>();
     runningCount++;
