@@ -144,8 +144,13 @@ final class PaymentQueue implements Pipeline.Listener {
 
   /** Returns whether only another channel of the key can have paid {@code call}'s reference. */
   private boolean isUnpaidByEndedChain(PaymentCall call) {
+    // The gap covers the states before a newly read one only once the pipeline has caught up.
+    long requiredSequence =
+        store.getLatestSequence() > store.getConfirmedSequence()
+            ? store.getLatestSequence()
+            : store.getGapEnd();
     return wallet.refresher().hasChainEnded()
-        && call.searchedSequence >= store.getGapEnd()
+        && call.searchedSequence >= requiredSequence
         && pipeline.findTransfer(call.key) == null
         && wallet.findOrphan(call.key) == null;
   }

@@ -122,6 +122,23 @@ class HomeZoneTest {
   }
 
   @Test
+  void restoredExitedChannelFindsAQueuedCallsPaymentWhileAnotherZoneIsSilent() {
+    alice.fund(100).pay(shop, 70, "rent");
+    alice.pay(shop, 5, "tea");
+    exit(alice);
+    listHosts(1).forEach(Host::pause);
+    TestWallet restored = alice.restoreFromKey();
+
+    List<PaymentResult> results =
+        restored.joinAll(
+            List.of(
+                restored.startPayment(shop, 5, "cake"), restored.startPayment(shop, 70, "rent")));
+
+    assertThat(results.getFirst().reason()).isEqualTo(AbandonReason.CHANNEL_EXITING);
+    assertThat(results.getLast().status()).isEqualTo(Status.FINAL);
+  }
+
+  @Test
   void onlyOneChannelPaysAfterTheHomeChannelHasClosed() {
     exit(alice.fund(1));
     alice.restoreInZone(1).fund(100).pay(shop, 70, "rent");
