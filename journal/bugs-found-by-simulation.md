@@ -353,3 +353,31 @@ states. The TypeScript SDK keeps transfers in flight in the same tree as orphans
 
 The 100,000 seeds from 92000000 passed. After the ledger's tables were packed, one of those from 93000000 failed. **In 93016533, a flipped byte stopped the ledger**: it hit the version of a
 snapshot's page, which was read before the checksum, and looked like a later release's. `LedgerFilesTest` now flips every byte of a snapshot. With that fix, the 100,005 seeds from 94000000 passed.
+
+## The sweep with sites, grants and moves
+
+The seeds from 400000008 ran at idle priority beside other work, in batches, each on the newest build. The aims were 100,000 seeds and 50,000 with sites, and **both were missed** for lack of CPU time.
+Every run places its servers in three sites. The table counts those in which a site was silent, and among them those that had to pay within 15 s of a second site's failure.
+
+| Commit | Seeds | A silent site | With the bound of 15 s | Failures |
+| --- | --- | --- | --- | --- |
+| 9ce781ea | 8,500 | Not counted | 1,741 | 4 |
+| 861d0b95 | 8,500 | 3,433 | 1,757 | 0 |
+| e1fc96dc | 5,500 | 2,195 | 1,141 | 0 |
+| e94a9929 | 7,500 | 2,985 | 1,558 | 1 |
+| 0875792c | 500 | 198 | 103 | 0 |
+| Total | 30,500 | At least 10,552 | 6,300 | 5 |
+
+| Seeds | Check | Cause | Disposition |
+| --- | --- | --- | --- |
+| 400000488, 400002542, 400006897, and 73200571 on 01aa49eb | `ClientCall` | The Java SDK did not wait for the next key to confirm a grant | [Fixed](bugs/bug-grant-under-retired-key-throws.md) |
+| 400007377 | `ClientCall` | The check was wrong. The ledger stored a seal and stopped before its listeners ran, so the check did not know of the seal that a client then reported | The check also reads the head that a ledger recovers. The seed passes on its own build with that change |
+| 400024483, and 30 on the same commit | `WalletVerdicts` | A wrong answer: a restored wallet that had exited denied a payment of its chain | [Fixed](bugs/bug-exited-wallet-denies-its-payment.md). Both seeds pass on their own build with the fix |
+
+**Additions.** From 861d0b95 on, every run has the topology's gossip and the fetch of revocations at a start, and from e1fc96dc on slow worker threads. Neither has caused a failure.
+A timeout in the harness escaped as an `AssertionError`, which would have ended a sweep. It is now the seed's failure.
+
+**Cost.** A profile of 100 seeds was flat. Signature verification had about 20% of the samples and signing 5%, so a cache was again not worth a hook in the production verifier.
+Compilation was the larger cost: the first 500 seeds of a JVM took 694 to 914 core-seconds, and later batches 390 to 564. So the sweep kept one JVM for each build. The simulation's code was not changed for speed.
+
+**The pinned seeds.** `SimulationTest` keeps 61 seeds that once failed, but new faults and workloads have changed what each does. Restoring their runs would need the old code, so they now count only as further random runs.

@@ -1,6 +1,6 @@
 # A grant that was logged under a retired key failed as invalid evidence
 
-**Found by** the simulation's check `ClientCall`: seed 73200571 on 01aa49eb, and seeds 400000488 and 400002542 on 9ce781ea.
+**Found by** the simulation's check `ClientCall`: seed 73200571 on 01aa49eb, and seeds 400000488, 400002542 and 400006897 on 9ce781ea.
 
 **Symptom.** During a key rotation, the Java SDK's `addDevice`, `createMandate` and `placeHold` could fail at once with `UnconfirmedEvidenceException`, a `VerificationException`.
 The grant was logged, and usually became valid seconds later. No money moved wrongly.
