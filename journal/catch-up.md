@@ -41,4 +41,4 @@ With real processes, `bench --zones 16 --servers 3 --shoppers 30000 --merchants 
 | Before | 1.0; 2.0 | 95; 1,401, 429, 144 ms |
 | After | 1.0; 1.5 | 162; 293, 374, 122 ms |
 
-The remaining growth is probably the heap's target, which follows the allocation rate. ZGC returns unused memory after 300 s at the earliest, and a shorter delay was not tried. Neither was a return at full size.
+The remaining growth is probably the heap's target, which follows the allocation rate. ZGC returns unused memory after 300 s at the earliest, and a shorter delay was not tried. [At full size](lost-site.md#after-the-paced-catch-up), the largest watchtower reached 2.4 GiB, against 3.7.

@@ -85,3 +85,24 @@ Two further faults showed:
 - **A follower counted as ready once it had synced the log**, with up to 10 s of it still to apply, so a handover could stall the group for that long. It must now have applied what was committed 0.5 to 1 s ago. This was found by reading.
 
 **Built and not kept:** a pause of 50 ms between a new leader's batches of stream tokens, to spread the CPU time of 28,000 resubscriptions. Four cores could not carry a load that would show it, with or without the change, so its gain is unknown.
+
+## After the paced catch-up
+
+Each column is one model-run run at full size, in which the site of the ledger's leader was cut off silently for 35 s. Every receipt and balance was right. The hosts differed, and so did the number of gateways, so the columns do not show one change's gain.
+
+| | d1e386f0, 16 gateway machines | 3f058115, 33 gateway machines |
+| --- | --- | --- |
+| Failed | 413,913 of 3.3 million | 16,605 of 3.6 million |
+| Final a second without the site, after its first 4 s | 15,000 to 33,000, mostly 21,000 | 22,000 to 37,000 |
+| Each second's median without the site | 1 to 11 s | 0.1 to 1.6 s |
+| The slowest 1% of the final payments waited for | A connection, 16.8 s | Retries after `overloaded`, 10.0 s |
+| New leaders of the groups; of the ledger | Within about 1 s; 3 s | 0.8 and 1.0 s; 3.4 s |
+| Leaders handed back, after the return | 56 to 83 s | 19, 28 and 51 s |
+| The largest watchtower, GiB | 3.7 | 2.4 |
+| The p99 after the return | 4.8 s at the run's end, after 53 s | 30 s for the first 24 s, and 178 ms after 52 s |
+
+With enough gateways **the limit is a zone server that leads two groups**: up to 7.9 threads waited for a core there. The return is still worse than the loss. In its second second, the hot zone's leader judged itself slow, probably from the catch-up,
+and handed over to the server that already led the lost site's group. That server then led three, and its queue reached 12 s. A server that answers `overloaded` should not be chosen as a successor; that was not built.
+
+A third of the merchants' streams were on the lost gateways. A stream without traffic notices that only after 42 s, which is probably why the p99 during the loss falls by one second each second: those credits were verified after the return.
+The generator fixes a payment's expiry before its visit connects, and the SDK when it signs, so real wallets would have had fewer expiries and longer waits.

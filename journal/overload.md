@@ -174,7 +174,7 @@ Both changed together. Each row is one run, and the second also has the [hot rec
 | After | 105,000 | 0 | 2 to 3% |
 
 The first run also slowed down again 14 s after its surge, to 17,000 a second, which is unexplained. In the other two, one watchtower fell behind and stayed saturated for 20 s or more after the surge,
-so the quorum had no spare. Of three later runs at [420,000 a second](../docs/performance.md#cold-start-and-overload), one had 70% of the best goodput and needed 20 s to recover. Its machines were not profiled.
+so the quorum had no spare. Of three later runs at [420,000 a second](#release-38d83f2c-on-separate-machines), one had 70% of the best goodput and needed 20 s to recover. Its machines were not profiled.
 
 ## Goodput with ZGC
 
@@ -191,3 +191,23 @@ The peak memory was 885 MiB, both recoveries passed, and all 280 audits were ans
 
 The collectors are the largest part of the loss. A young collection marked 10 MB, probably the waiting requests, every 1.7 s. Shorter queues or a larger young generation would each save a part of that, but even all of it
 would give only about 78%. Neither was built. The rest is the decoding and rejection of what is shed.
+
+## Release 38d83f2c on separate machines
+
+Every node restarts 3 s before a load of 30,000 payments a second. After 30 s, eight generators offer 420,000 a second for a minute, which is three times
+the best sustained rate, and then 30,000 again. They decline a payment that meets backpressure, and count it as a miss. Each cell lists three runs in order.
+
+    nereid bench --client client.json --treasury-key treasury.key --shard I/8 --coordinator HOST:PORT --report I.json \
+        --zones 48 --shoppers 200000 --merchants 15000 --rate 30000 --surge-rate 420000 --seconds 120
+
+| Measure | Result |
+| --- | --- |
+| Final a second in the first 8 s | 29,000; 27,000; 29,000 |
+| Final a second during the surge | 133,000; 93,000; 124,000 |
+| In its worst 2 s, after the first | 104,000; 58,000; 110,000 |
+| Expired or timed out, of 27 million offered | 38,000; 54,000; 21,000 |
+| Oldest pending transfer, sampled every 8 s | At most 2 s |
+| Oldest audit, blocks | 3; 3; 2 |
+| From the end of the surge until the p99 is as before it, s | 8; 20; 8 |
+
+Before the surge, the worst generator's p99 in 2 s is mostly 100 to 320 ms. The balances were not read back.

@@ -232,3 +232,75 @@ The scheduler's own settings cannot be read on these machines, so its search for
 ## The round's last runs
 
 The questions for separate machines: what are the slowest payments and the stall waiting for? Why is a site's return worse than its loss? Which machines saturate at 60,000 wallet payments a second? Does archiving keep up for an hour on three triples, and the feed at the peak?
+
+### Commit d1e386f0
+
+One run of 120 s traced the tail. Its hosts were noisy: the median watchtower lost 1.1 cores. The p50 was 120 ms and the p99 1,033 ms, and 16 of 3.6 million payments expired.
+
+- **The slowest payments waited for a connection.** Gateways passed 9,800 connections a second on, and those that had lost 1.2 to 1.7 cores 30 to 70% of theirs. After five such closes the SDK took each further one for an overload, and [backed off for seconds](bugs/bug-deflections-count-as-overload.md).
+- **The stall of 4 s came again, and the guess of a stalled zone was wrong.** It is measured in one shard's wallets, and includes their connections. No slow payment that a leader logged took over 1.4 s.
+- Signatures were 39% of a zone server's Java samples, and the rest of that profile was flat. So were the [gateway's](visit-cost.md) and the [watchtower's](watchtower-cost.md).
+
+### Commit 3f058115
+
+The machines are as above, and zone 0 has a group of its own. The reference ran on them afterwards: a p50 of 31 to 35 ms, and a p99 of 64, 65, 63, 61 and 65 ms, whose median is **64 ms**.
+Every payment became final, and every receipt and balance was right. Later commits changed no server's path of a plain payment.
+
+| Run | p50; p99; p99.9; slowest, ms | Hot merchant's p50; p99 | CPU of gateways; zones; watchtowers, µs | Generator, µs | Zones'; watchtowers' KB |
+| --- | --- | --- | --- | --- | --- |
+| **The limit** | 18 | | 245 in all | | |
+| 1, on a new network | 70; 505; 2,146; 5,456 | 70; 427 | 708; 439; 257 | 1,507 | 5.0; 6.5 |
+| 2 | 65; 383; 627; 1,303 | 55; 324 | 688; 424; 263 | 1,549 | 6.7; 6.5 |
+| 3 | 58; 282; 670; 2,171 | 53; 206 | 675; 423; 287 | 1,534 | 6.0; 6.8 |
+
+The median is 3.2 to 3.9 times the limit. **The p99 is 4.4 to 7.9 times the reference's, which is worse than 1008810f's 1.2 to 3.0.** The reference has no wallets' gateways and never moves a leader, and both of those made this tail.
+During run 2, I scraped one gateway three times, and logged another's compilations. Of 15,037 safepoints on servers and watchtowers, 419 took over 2 ms, and the longest 130 ms.
+
+| Stage of the payer's wait, ms | Limit | Run 2: p50 | p99 | Mean of the slowest 1% | Run 3: p50 | p99 | Mean of the slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The generator's lateness | 0 | 0.1 | 5 | 2 | 0.1 | 5 | 4 |
+| A connection that was not ready | 0 | 0 | 1 | 9 | 0 | 1 | **87** |
+| Between wallet and gateway | 2.3 | 6.2 | 58 | 25 | 5.2 | 61 | **107** |
+| The gateway, and its round trip to the leader | 2.3 | 9.3 | 86 | 65 | 7.6 | 63 | **103** |
+| Waiting for a round | 0 | 4.7 | 39 | 38 | 4.4 | 18 | 8 |
+| Verify | 0 | 1.2 | 39 | 31 | 1.1 | 17 | 6 |
+| Commit | 2.8 | 5.4 | 58 | 56 | 4.9 | 25 | 11 |
+| Release | 2.8 | 6.1 | 61 | 58 | 5.7 | 31 | 14 |
+| The recipient's zone, and the link | 7.9 | 18.6 | 196 | **188** | 17.3 | 91 | 45 |
+| Signing and the receipt's verification | 0.1 | 0.3 | 4 | 2 | 0.3 | 3 | 1 |
+
+| Run 3: the median machine, cores | Product | Tunnel and kernel | Other tenants (worst machine) | Idle | Threads waiting for a core (worst) | Disk busy | Tunnel's packets a second | Round trip, ms (worst) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Zone server | 1.44 | 1.00 | 0.08 (0.79) | 1.48 | 0.92 (3.92) | 20% | 10,100 | 2.2 (3.5) |
+| Watchtower | 0.84 | 0.55 | 0.06 (0.53) | 2.55 | 0.16 (0.80) | 19% | 2,400 | 1.8 (3.2) |
+| Gateway | 1.38 | 1.46 | 0.15 (**2.39**) | 1.01 | 1.15 (1.41) | | 24,300 | 3.4 (**46**) |
+| Generator, 6 cores | 1.17 | 1.03 | 0.14 (1.76) | 3.66 | 0.08 (0.36) | | 11,800 | 2.0 (4.4) |
+
+The tunnel's column is what the other medians leave.
+
+**Why the last were last**
+
+1. **In all three runs, one server led two groups.** A server that had lost 1.3 cores handed its group over, got it back a minute later, and handed it over again after 0.6 s. That second handover starts a [backoff](slow-servers.md) of 8 minutes.
+   The successor had 0.4 idle cores and 5 waiting threads, and logged most of the slow payments. The slow server lost under 0.5 cores in run 2. It got the group back after that run, and handed it over again in the next warm-up. The first return and the second handover also cost a p99 of 3.7 s for one second.
+2. **In run 3 that successor kept up better, and the slowest 1% were at the gateways.** Two machines had lost 2 cores or more. They pass on at most 80% of their connections, and keep their merchants' streams.
+3. **Run 1 had spikes of 0.8 to 3.6 s at its seconds 1, 61 and 121**, when the benchmark and my sampler read `/metrics`. The later runs had none. The guess is that a gateway's first scrapes deoptimize its hot code; in run 2 a scrape deoptimized two small methods. That is unproved.
+
+| Change | Its own effect |
+| --- | --- |
+| [Fifteen closes before a backoff](slow-gateways.md#many-closes-in-a-row) | The slowest payment took 1.3 to 5.5 s, against 9 to 16 s, with as many deflections. The hosts differed |
+| [A paced catch-up](catch-up.md), [an earlier handback and hedged pulls](lost-site.md#the-replicas-part) | They act only after a fault, and [were not timed apart](lost-site.md#after-the-paced-catch-up) at this size |
+| [A class archive for ZGC](gateway-overload.md#what-prolongs-a-restart) | None that shows: a restart at the peak still took over 90 s |
+| Cheaper hashing of compact pages | About 1% of the watchtowers' CPU by its own benchmark. Their fall from 290 to 257 µs is within the hosts' variation |
+
+| Other load, one run each | Result | What stands in the way |
+| --- | --- | --- |
+| 60,000 wallet payments a second, with 33 gateway machines | 346 of 3.6 million expired; a p50 of 135 ms and a p99 of 5.8 s; 691, 301 and 197 µs | The median zone server had 0.9 idle cores and 2.6 waiting threads, and the worst 5.1. The slowest 1% retried for 7.7 s, most of them after `overloaded` |
+| Launch day | All final; a p99 of 752 ms for first payments and 570 for the others | One group's zones had a p99 of 1.3 to 2.4 s |
+| Every node restarts | No payment for 25 s, 3,000 a second after 40 s, and 30,000 after 66 s | [Cold code on the gateways](gateway-overload.md#what-prolongs-a-restart), as measured on one machine |
+| Batching, 100,000 a second (15351445) | 99.6% final, with a p99 of 27 s | The busiest zone's group had moved to another group's server |
+| Batching, 250,000 a second | 80% final, and at most 175,000 in a second | 178 µs of zone servers a payment, where the target needs 75 |
+| An hour of batches, archiving on three triples (861d0b95) | All 108 million final; the minutes' p99 was 55 to 457 ms | The best minutes were among those with archiving, so it is not the cause. Leaders handed over for slowness nine times |
+| The feed beside 30,000 batched payments a second | No gap or duplicate across a kill; a lag of 0.3 s, and 10 s after the kill | The payments' p99 was 256 ms on a new network, and was not compared with a run without the reader |
+
+**What stands in the way of 50 ms.** The reference itself needs 64 ms on these hosts. The product costs 1,390 µs a payment, 5.7 times the limit, and no profile has a large item left but signatures and handshakes.
+At that cost a zone server's machine is 63% busy and a gateway's 75%, so one that loses a core, or takes over a group, queues. Spare cores, or groups half as large that fail over to two servers, would remove the first cause above. Neither was measured.
