@@ -133,7 +133,7 @@ paths:
       tags: [zone]
       description: >-
         As the grantee of a mandate or a hold, get the payment of a reference, or else the terms of a transfer on the channel's head, with their encrypted opening. It changes nothing.
-        `grant_ended` means that the grant has not paid the reference, and never will.
+        The status `ended` means that the grant has not paid the reference, and never will. Verify the `proof` of `unpaid` and `ended`, which covers the request's nonce.
       requestBody:
         required: true
         content:
@@ -149,7 +149,7 @@ paths:
       operationId: submitDraw
       tags: [zone]
       description: >-
-        Submit the signed terms of `prepareDraw`. Repeating it is safe. After `sequence_taken`, or a refusal as `expired`, prepare again.
+        Submit the signed terms of `prepareDraw`. Repeating it is safe. After any error, which no signature covers, or a refusal as `expired`, prepare again.
       requestBody:
         required: true
         content:
@@ -165,7 +165,7 @@ paths:
       operationId: getGrantStatus
       tags: [zone]
       description: >-
-        As the grantee of a mandate or a hold, read its state and what its period still allows.
+        As the grantee of a mandate or a hold, read its state and what its period still allows. Verify the `proof`, which covers the query's nonce.
       requestBody:
         required: true
         content:
@@ -174,7 +174,7 @@ paths:
         '200':
           description: Success
           content:
-            application/json: { schema: { $ref: 'schemas.json#/GrantStatus' } }
+            application/json: { schema: { $ref: 'schemas.json#/SignedGrantStatus' } }
         default: { $ref: '#/components/responses/Error' }
   /v1/grants:
     post:

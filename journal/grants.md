@@ -59,6 +59,7 @@ A payee signs whole transfers, so that every signature still covers a state, but
 | `prepare` searches and builds on one head | Two terms for a reference either share a sequence, or the later search finds the first. The zone needs no table, and the payer's own payment counts too | A set of charged references for each grant, which grows without a bound and misses a replaced mandate |
 | The opening travels encrypted, under a key for each transfer | The leader keeps nothing between the requests, and a draw survives a leader change | A table of prepared openings, which a payee can fill |
 | The zone signs `unpaid`, with the request's nonce | A gateway sees openings, so it could build terms on a later head and have a reference charged twice. The first draft had no nonce, and a model-labelled review showed that a replayed answer makes a paid charge `not_found` | |
+| The zone also signs `ended` and each status, and no error decides a draw | [A gateway could make a paid charge `abandoned`](bugs/bug-unsigned-grant-end.md) | A revocation as the proof |
 | The payee stores a draw before it sends it | Exactly-once does not need it, but a truthful refusal does: after a crash, an earlier draw can succeed once a freeze or a hold has ended | Waiting 30 s after each start before any refusal |
 | `/v1/transfers` rejects new draws | `invalid_totals` against any later refusal is a free binary search for the totals | |
 | Funds are checked last for a draw | With its own zone down, a payee could compare `insufficient_funds` with `link_down` | |

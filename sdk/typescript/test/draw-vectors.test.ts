@@ -14,19 +14,39 @@ import {
   Verifier,
 } from '../src/index.js';
 import { signDrawRequest, signGrantQuery, verifyPreparedDraw } from '../src/payee/draw-client.js';
-import { Draw, DrawRequest, GrantQuery, GrantStatusView, PreparedDraw } from '../src/protocol/draw-types.js';
+import {
+  Draw,
+  DrawRequest,
+  GrantQuery,
+  PreparedDraw,
+  SignedGrantStatus,
+} from '../src/protocol/draw-types.js';
 import { createClient } from './support/fake-network.js';
 import { evidenceVectors, readJson } from './support/fixtures.js';
 
 const vectors = readJson('test-vectors/draws.json') as Record<
-  'genesis' | 'draw' | 'draw_request' | 'grant_query' | 'grant_status',
+  'genesis' | 'draw' | 'draw_request' | 'grant_query',
   Json
-> & { payee_seed: string; cases: { name: string; valid: boolean; request: Json; answer: Json }[] };
+> & {
+  payee_seed: string;
+  cases: { name: string; valid: boolean; request: Json; answer: Json }[];
+  status_cases: { name: string; valid: boolean; answer: Json }[];
+};
 const verifier = new Verifier(Genesis.fromJson(vectors.genesis));
 
 for (const { name, valid, request, answer } of vectors.cases) {
   test(`a payee ${valid ? 'accepts' : 'rejects'} ${name}`, async () => {
     const result = verifyPreparedDraw(verifier, DrawRequest.fromJson(request), PreparedDraw.fromJson(answer));
+    await (valid ? assert.doesNotReject(result) : assert.rejects(result, VerificationError));
+  });
+}
+
+for (const { name, valid, answer } of vectors.status_cases) {
+  test(`a payee ${valid ? 'accepts' : 'rejects'} ${name}`, async () => {
+    const result = verifier.verifyGrantStatus(
+      GrantQuery.fromJson(vectors.grant_query),
+      SignedGrantStatus.fromJson(answer),
+    );
     await (valid ? assert.doesNotReject(result) : assert.rejects(result, VerificationError));
   });
 }
@@ -43,10 +63,9 @@ test('signs the same bytes of a request, a draw and a query', async () => {
   );
   assert.equal(await key.sign(encode(Transfer, draw.transfer.terms)), draw.transfer.signature);
   assert.deepEqual(Draw.toJson(draw), vectors.draw);
-  assert.equal(await signGrantQuery(key, query.grants), query.signature);
   assert.deepEqual(
-    GrantStatusView.toJson(GrantStatusView.fromJson(vectors.grant_status)),
-    vectors.grant_status,
+    GrantQuery.toJson(await signGrantQuery(key, { grants: query.grants, nonce: query.nonce })),
+    vectors.grant_query,
   );
 });
 

@@ -42,6 +42,7 @@ export class DrawCall {
   /** The draw that may have been debited, as far as this call knows. */
   #openDraw: Draw | undefined;
   #submittedDraw: Draw | undefined;
+  #lastError: ApiError | undefined;
 
   constructor(
     private readonly parts: DrawParts,
@@ -116,7 +117,7 @@ export class DrawCall {
     if (earlier && this.#isLive(earlier, answer)) {
       this.#requireSameAmount(earlier.transfer.terms.amount);
       if (earlier === this.#submittedDraw)
-        await sleep(RETRY_DELAY_MILLIS, this.signal, 'the draw has no outcome');
+        await sleep(RETRY_DELAY_MILLIS, this.signal, this.#lastError ?? 'the draw has no outcome');
       return this.#submitDraw(earlier);
     }
     this.#openDraw = undefined;
@@ -141,8 +142,9 @@ export class DrawCall {
   #isLive(draw: Draw | undefined, answer: Exclude<Preparation, { status: 'paid' }>): boolean {
     if (!draw) return false;
     const { sequence, expiresAt, grantId } = draw.transfer.terms;
+    if (answer.blockTime > expiresAt) return false;
     return answer.status === 'unpaid'
-      ? answer.terms.sequence <= sequence && answer.blockTime <= expiresAt
+      ? answer.terms.sequence <= sequence
       : grantId !== computeGrantId(this.parts.client.grants.grant.terms);
   }
 
@@ -164,12 +166,9 @@ export class DrawCall {
       return { status: 'abandoned', reason: outcome.reason, evidence: { transfer, refusal: outcome } };
     } catch (error) {
       if (!(error instanceof ApiError)) throw error;
-      // No signature covers an error, so the draw stays until the next answer excludes it.
-      if (error.code === 'sequence_taken' || !error.body.outcomeKnown) return undefined;
-      await this.#forgetDraw();
-      return isOwn && error.code !== 'grant_ended'
-        ? { status: 'abandoned', reason: 'rejected', cause: error }
-        : undefined;
+      // No signature covers an error, so the draw stays until a verified answer decides it.
+      this.#lastError = error;
+      return undefined;
     }
   }
 

@@ -1,9 +1,7 @@
 import { verifyWhenConfirmed } from '../client/confirmation.js';
-import { hasErrorCode } from '../client/http.js';
 import type { Network } from '../client/network.js';
 import type { Address } from '../encoding/address.js';
 import type { Codec, Json } from '../encoding/codec.js';
-import type { Hex } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
 import { Outcome } from '../protocol/api-types.js';
 import type { Refusal } from '../protocol/channel-types.js';
@@ -11,10 +9,12 @@ import {
   Draw,
   DrawRequest,
   DrawRequestTerms,
+  type EndedDraw,
   GrantQuery,
   GrantQueryTerms,
-  GrantStatusView,
+  type GrantStatusView,
   PreparedDraw,
+  SignedGrantStatus,
   type UnpaidDraw,
 } from '../protocol/draw-types.js';
 import type { SigningKey } from '../protocol/ed25519.js';
@@ -32,8 +32,7 @@ import { canonicalizeReference } from '../wallet/references.js';
 export type Preparation =
   | { readonly status: 'paid'; readonly payment: DebitedPayment }
   | ({ readonly status: 'unpaid' } & UnpaidDraw)
-  /** The grant has ended without paying the reference. No signature covers this. */
-  | { readonly status: 'ended' };
+  | ({ readonly status: 'ended' } & EndedDraw);
 
 export async function signDrawRequest(
   key: SigningKey,
@@ -43,8 +42,13 @@ export async function signDrawRequest(
   return { ...request, signature: await key.sign(encodeMessage(Tag.DRAW_REQUEST, DrawRequestTerms, terms)) };
 }
 
-export const signGrantQuery = (key: SigningKey, grants: GrantChain): Promise<Hex> =>
-  key.sign(encodeMessage(Tag.GRANT_QUERY, GrantQueryTerms, { grantId: computeGrantId(grants.grant.terms) }));
+export async function signGrantQuery(
+  key: SigningKey,
+  query: Omit<GrantQuery, 'signature'>,
+): Promise<GrantQuery> {
+  const terms = { grantId: computeGrantId(query.grants.grant.terms), nonce: query.nonce };
+  return { ...query, signature: await key.sign(encodeMessage(Tag.GRANT_QUERY, GrantQueryTerms, terms)) };
+}
 
 export async function verifyPreparedDraw(
   verifier: Verifier,
@@ -53,6 +57,10 @@ export async function verifyPreparedDraw(
 ): Promise<Preparation> {
   if (answer.status === 'unpaid') {
     await verifier.verifyUnpaidDraw(request, answer);
+    return answer;
+  }
+  if (answer.status === 'ended') {
+    await verifier.verifyEndedDraw(request, answer);
     return answer;
   }
   const { channel, recipient } = request.grants.grant.terms;
@@ -93,13 +101,7 @@ export class DrawClient {
       reference,
       nonce: generateRandomHex(32),
     });
-    let answer: PreparedDraw;
-    try {
-      answer = await this.#post('/v1/draws/prepare', DrawRequest.toJson(request), PreparedDraw, signal);
-    } catch (error) {
-      if (hasErrorCode(error, 'grant_ended')) return { status: 'ended' };
-      throw error;
-    }
+    const answer = await this.#post('/v1/draws/prepare', DrawRequest.toJson(request), PreparedDraw, signal);
     return verifyWhenConfirmed(
       () => verifyPreparedDraw(this.network.answerVerifier, request, answer),
       signal,
@@ -123,8 +125,10 @@ export class DrawClient {
   }
 
   async readStatus(signal: AbortSignal): Promise<GrantStatusView> {
-    const query = { grants: this.grants, signature: await signGrantQuery(this.key, this.grants) };
-    return this.#post('/v1/grant-status', GrantQuery.toJson(query), GrantStatusView, signal);
+    const query = await signGrantQuery(this.key, { grants: this.grants, nonce: generateRandomHex(32) });
+    const answer = await this.#post('/v1/grant-status', GrantQuery.toJson(query), SignedGrantStatus, signal);
+    await verifyWhenConfirmed(() => this.network.answerVerifier.verifyGrantStatus(query, answer), signal);
+    return answer.status;
   }
 
   #post<T>(path: string, order: Json, answer: Codec<T>, signal: AbortSignal): Promise<T> {

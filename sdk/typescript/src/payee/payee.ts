@@ -90,7 +90,7 @@ export class Payee {
     });
   }
 
-  /** Returns the zone's unsigned answer to whether the grant can still pay, and how much. */
+  /** Returns the zone's signed answer to whether the grant can still pay, and how much. */
   async getGrantStatus(grant: GrantEvidence, options: CallOptions = {}): Promise<GrantStatus> {
     const terms = this.#checkGrant(grant);
     const view = await this.#parts

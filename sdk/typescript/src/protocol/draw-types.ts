@@ -12,29 +12,50 @@ export const DrawRequestTerms = struct({ grantId: hash, ...requestFields });
 export const DrawRequest = struct({ grants: GrantChain, ...requestFields, signature });
 export type DrawRequest = ValueOf<typeof DrawRequest>;
 
+/** The signature of the zone's key of `generation`. */
+const AnswerProof = struct({ generation: u32, signature });
+export type AnswerProof = ValueOf<typeof AnswerProof>;
+
 /** No state before `terms` pays the reference. Only the zone can decrypt the opening. */
 const UnpaidDraw = struct({
   terms: Transfer,
   encryptedOpening: byteString,
   blockTime: u64,
-  proof: struct({ generation: u32, signature }),
+  proof: AnswerProof,
 });
 export type UnpaidDraw = ValueOf<typeof UnpaidDraw>;
 
 /** The message that the zone signs for an `UnpaidDraw`. */
 export const UnpaidDrawTerms = struct({ transferId: hash, blockTime: u64, nonce: hash });
 
-export const PreparedDraw = union('status', { paid: struct({ outcome: Outcome }), unpaid: UnpaidDraw });
+/** The grant has ended for good, and the grantee has neither signed nor received a payment of the reference. */
+const EndedDraw = struct({ blockTime: u64, proof: AnswerProof });
+export type EndedDraw = ValueOf<typeof EndedDraw>;
+
+/** The message that the zone signs for an `EndedDraw`. */
+export const EndedDrawTerms = struct({
+  grantId: hash,
+  reference: referenceText,
+  blockTime: u64,
+  nonce: hash,
+});
+
+export const PreparedDraw = union('status', {
+  paid: struct({ outcome: Outcome }),
+  unpaid: UnpaidDraw,
+  ended: EndedDraw,
+});
 export type PreparedDraw = ValueOf<typeof PreparedDraw>;
 
 export const Draw = struct({ transfer: SignedTransfer, encryptedOpening: byteString });
 export type Draw = ValueOf<typeof Draw>;
 
 /** The message that the grantee signs for a `GrantQuery`. */
-export const GrantQueryTerms = struct({ grantId: hash });
-export const GrantQuery = struct({ grants: GrantChain, signature });
+export const GrantQueryTerms = struct({ grantId: hash, nonce: hash });
+export const GrantQuery = struct({ grants: GrantChain, nonce: hash, signature });
+export type GrantQuery = ValueOf<typeof GrantQuery>;
 
-/** No signature covers it. The figures of the period are 0 unless the grant is active. */
+/** The figures of the period are 0 unless the grant is active. */
 export const GrantStatusView = struct({
   state: enumeration(['not_logged', 'active', 'expired', 'exited', 'ended', 'zone_sealed']),
   periodStart: u64,
@@ -43,3 +64,9 @@ export const GrantStatusView = struct({
   blockTime: u64,
 });
 export type GrantStatusView = ValueOf<typeof GrantStatusView>;
+
+export const SignedGrantStatus = struct({ status: GrantStatusView, proof: AnswerProof });
+export type SignedGrantStatus = ValueOf<typeof SignedGrantStatus>;
+
+/** The message that the zone signs for a `SignedGrantStatus`. */
+export const GrantStatusTerms = struct({ grantId: hash, status: GrantStatusView, nonce: hash });

@@ -1,5 +1,6 @@
 import { BoundedCache } from '../bounded-cache.js';
-import { LEDGER_ZONE, parseAddress } from '../encoding/address.js';
+import { type Address, LEDGER_ZONE, parseAddress } from '../encoding/address.js';
+import type { Bytes } from '../encoding/bytes.js';
 import { encode } from '../encoding/codec.js';
 import type { Hex } from '../encoding/primitives.js';
 import { requireEqual, requireEvidence } from '../errors.js';
@@ -29,7 +30,17 @@ import {
   type TitleProof,
   Transfer,
 } from './channel-types.js';
-import { type DrawRequest, type UnpaidDraw, UnpaidDrawTerms } from './draw-types.js';
+import {
+  type AnswerProof,
+  type DrawRequest,
+  type EndedDraw,
+  EndedDrawTerms,
+  type GrantQuery,
+  GrantStatusTerms,
+  type SignedGrantStatus,
+  type UnpaidDraw,
+  UnpaidDrawTerms,
+} from './draw-types.js';
 import { verifySignature } from './ed25519.js';
 import { verifyAttestations } from './exit-attestations.js';
 import { computeGrantId, findTransferSigner, listGrantSignatures } from './grant-rules.js';
@@ -154,14 +165,41 @@ export class Verifier {
       `the draw's expires_at ${terms.expiresAt} is too far after block_time ${blockTime}`,
     );
     const message = encodeMessage(Tag.PREPARED_DRAW, UnpaidDrawTerms, { transferId, blockTime, nonce });
-    const { zone } = parseAddress(sender);
+    await this.#verifyAnswer(sender, message, proof, `the terms of draw ${transferId}`);
+  }
+
+  /** Proves that the grant of the request has ended without paying its reference. */
+  async verifyEndedDraw(
+    { grants, reference, nonce }: DrawRequest,
+    { blockTime, proof }: EndedDraw,
+  ): Promise<void> {
+    const grantId = computeGrantId(grants.grant.terms);
+    const message = encodeMessage(Tag.ENDED_DRAW, EndedDrawTerms, { grantId, reference, blockTime, nonce });
+    await this.#verifyAnswer(grants.grant.terms.channel, message, proof, `the end of grant ${grantId}`);
+  }
+
+  /** Proves that the payer's zone has answered the query with `status`. */
+  async verifyGrantStatus(
+    { grants, nonce }: GrantQuery,
+    { status, proof }: SignedGrantStatus,
+  ): Promise<void> {
+    const grantId = computeGrantId(grants.grant.terms);
+    const message = encodeMessage(Tag.GRANT_STATUS, GrantStatusTerms, { grantId, status, nonce });
+    await this.#verifyAnswer(grants.grant.terms.channel, message, proof, `the status of grant ${grantId}`);
+  }
+
+  /** Requires that the newest key of the zone of `channel` has signed `message`. */
+  async #verifyAnswer(
+    channel: Address,
+    message: Bytes,
+    proof: AnswerProof,
+    description: string,
+  ): Promise<void> {
+    const { zone } = parseAddress(channel);
+    const key = await this.#zoneKeys.findCurrentKey(zone, proof.generation);
     requireEvidence(
-      await verifySignature(
-        await this.#zoneKeys.findCurrentKey(zone, proof.generation),
-        message,
-        proof.signature,
-      ),
-      `zone ${zone} has not signed the terms of draw ${transferId}`,
+      await verifySignature(key, message, proof.signature),
+      `zone ${zone} has not signed ${description}`,
     );
   }
 

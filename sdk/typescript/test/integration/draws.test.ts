@@ -173,6 +173,68 @@ test('false grant_ended errors of a gateway do not multiply a hold', async () =>
   assert.match(error as string, /grant number 1/);
 });
 
+const createErrorResponse = (code: string, status: number): Response =>
+  Response.json({ code, message: 'forged', outcome_known: true, retry_after_millis: 0 }, { status });
+
+test('a gateway cannot end a live mandate, or make its paid charge unpaid', async () => {
+  const { shopper, shop, shopKey, mandate } = await createParties(1000n);
+  const live = await shopper.createMandate(mandate);
+  const ended = await shopper.createMandate({ ...mandate, label: 'ended' });
+  const params = { grant: live, amount: 10n, reference: 'January' };
+  assertStatus(await shop.payee.charge(params), 'final');
+  await shop.payee.endMandate(ended);
+  const answersByPath = new Map<string, string>();
+  let mode: 'record' | 'replay' | 'error' = 'record';
+  const forgeAnswers: Fetch = async (url, init) => {
+    const { pathname } = new URL(url);
+    if (!['/v1/draws/prepare', '/v1/grant-status'].includes(pathname)) return fetch(url, init);
+    if (mode === 'error') return createErrorResponse('grant_ended', 410);
+    if (mode === 'replay') return new Response(answersByPath.get(pathname));
+    const response = await fetch(url, init);
+    answersByPath.set(pathname, await response.clone().text());
+    return response;
+  };
+  const { payee } = await openWallet(cluster, { key: shopKey, zone: 1, fetch: forgeAnswers });
+  assert.equal(
+    describeResult(await payee.charge({ grant: ended, amount: 10n, reference: 'May' })),
+    'grant_ended',
+  );
+  assert.equal((await payee.getGrantStatus(ended)).state, 'ended');
+
+  for (mode of ['replay', 'error'] as const) {
+    const expectedError = mode === 'replay' ? VerificationError : /forged/;
+    await assert.rejects(payee.charge(params), expectedError);
+    await assert.rejects(payee.getCharge(params), expectedError);
+    await assert.rejects(payee.getGrantStatus(live), expectedError);
+  }
+});
+
+test('a charge whose draw a gateway keeps and answers with an error stays unknown', async () => {
+  const { shopper, shop, shopKey, mandate } = await createParties(1000n);
+  const grant = await shopper.createMandate(mandate);
+  for (const [code, status] of [
+    ['grant_ended', 410],
+    ['bad_signature', 400],
+  ] as const) {
+    const keptDraws = new Map<unknown, () => Promise<Response>>();
+    const keepDraws: Fetch = (url, init) => {
+      if (!url.endsWith('/v1/draws')) return fetch(url, init);
+      keptDraws.set(init.body, () => fetch(url, { ...init, signal: null }));
+      return Promise.resolve(createErrorResponse(code, status));
+    };
+    const { payee } = await openWallet(cluster, { key: shopKey, zone: 1, fetch: keepDraws });
+    const params = { grant, amount: 10n, reference: code };
+
+    assertStatus(await payee.charge(params, { timeoutMillis: 3000 }), 'unknown');
+    assert.equal((await payee.getCharge(params)).status, 'unknown');
+
+    assert.equal(keptDraws.size, 1);
+    for (const deliver of keptDraws.values()) await (await deliver()).arrayBuffer();
+    assertStatus(await payee.charge(params), 'final');
+  }
+  assert.equal(await shop.getBalance(), 20n);
+});
+
 test('concurrent grants get consecutive numbers, and a lifetime of 12 periods has no 13th', async () => {
   const { shopper, mandate } = await createParties(1n);
 

@@ -25,6 +25,7 @@ import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Pins the bytes of a payee's requests, and the answers to a prepare that it must accept. */
+/** Pins the bytes of a payee's requests, and the answers that it must accept. */
 class DrawVectorsTest {
   private static final long TIME = Scenario.TIME;
   private static final Bytes ENCRYPTED_OPENING = new Bytes(new byte[96]);
@@ -40,11 +41,15 @@ class DrawVectorsTest {
   private record Case(
       String name, boolean valid, DrawRequest request, PreparedDraw answer, Bytes encoding) {}
 
+  /** An answer to {@link #query}. */
+  private record StatusCase(String name, boolean valid, SignedGrantStatus answer) {}
+
   private final Scenario scenario = new Scenario();
   private final SigningKey payee = scenario.bob;
   private final Hash nonce = Scenario.createHash(7);
   private final GrantChain mandate = createMandate(scenario.bobAddress);
   private final DrawRequest request = DrawRequest.sign(mandate, 1_250, "2027-01", nonce, payee);
+  private final GrantQuery query = GrantQuery.sign(mandate, nonce, payee);
   private final Transfer terms = createTerms(request, TIME + 20_000);
   private final List<Case> cases = new ArrayList<>();
 
@@ -52,6 +57,7 @@ class DrawVectorsTest {
   void matchesCheckedInVectors() throws IOException {
     addUnpaidCases();
     addPaidCases();
+    addEndedCases();
     for (Case vector : cases) {
       Throwable failure =
           catchThrowable(() -> vector.answer.verify(vector.request, scenario.verifier));
@@ -60,6 +66,13 @@ class DrawVectorsTest {
           .isTrue();
       assertThat(Json.decode(Json.encode(vector.answer), PreparedDraw.class))
           .isEqualTo(vector.answer);
+    }
+    List<StatusCase> statusCases = createStatusCases();
+    for (StatusCase vector : statusCases) {
+      Throwable failure = catchThrowable(() -> vector.answer.verify(query, scenario.verifier));
+      assertThat(vector.valid ? failure == null : failure instanceof VerificationException)
+          .as("%s: %s", vector.name, failure)
+          .isTrue();
     }
     Hash grantId = mandate.terms().computeId();
     Map<String, Object> fields = new TreeMap<>();
@@ -71,8 +84,8 @@ class DrawVectorsTest {
         new Bytes(
             Domain.DRAW_REQUEST.encode(new DrawRequest.Terms(grantId, 1_250, "2027-01", nonce))));
     fields.put("draw", new Draw(SignedTransfer.sign(terms, payee, mandate), ENCRYPTED_OPENING));
-    fields.put("grant_query", GrantQuery.sign(mandate, payee));
-    fields.put("grant_status", new GrantStatus(GrantStatus.State.ACTIVE, TIME, 1_250, 750, TIME));
+    fields.put("grant_query", query);
+    fields.put("status_cases", statusCases);
     PinnedFiles.assertCasesMatch("test-vectors/draws.json", fields, cases);
   }
 
@@ -133,6 +146,70 @@ class DrawVectorsTest {
         false,
         DrawRequest.sign(other, 1, reference, nonce, payee),
         paid);
+  }
+
+  private void addEndedCases() {
+    SigningKey zoneKey = scenario.zoneKeys.get(0);
+    PreparedDraw.Ended valid = PreparedDraw.Ended.sign(request, TIME, 0, zoneKey);
+    GrantChain other = createMandate(new Address(0, payee.getPublicKey()));
+    addCase("the grant's end", true, request, valid);
+    addCase(
+        "an end for an earlier request",
+        false,
+        DrawRequest.sign(mandate, 1_250, "2027-01", Hash.ZERO, payee),
+        valid);
+    addCase(
+        "an end for another reference",
+        false,
+        DrawRequest.sign(mandate, 1_250, "2027", nonce, payee),
+        valid);
+    addCase(
+        "another grant's end",
+        false,
+        DrawRequest.sign(other, 1_250, "2027-01", nonce, payee),
+        valid);
+    addCase(
+        "an end with a changed block_time",
+        false,
+        request,
+        new PreparedDraw.Ended(TIME + 1, valid.proof()));
+    addCase(
+        "an end that another zone has signed",
+        false,
+        request,
+        PreparedDraw.Ended.sign(request, TIME, 0, scenario.zoneKeys.get(1)));
+    addCase(
+        "an end with the proof of unpaid terms",
+        false,
+        request,
+        new PreparedDraw.Ended(TIME, signTerms(terms, nonce, zoneKey).proof()));
+  }
+
+  private List<StatusCase> createStatusCases() {
+    SigningKey zoneKey = scenario.zoneKeys.get(0);
+    GrantStatus active = new GrantStatus(GrantStatus.State.ACTIVE, TIME, 1_250, 750, TIME);
+    GrantStatus ended = GrantStatus.ofInactive(GrantStatus.State.ENDED, TIME);
+    GrantStatus larger = new GrantStatus(GrantStatus.State.ACTIVE, TIME, 1_250, 751, TIME);
+    SignedGrantStatus valid = SignedGrantStatus.sign(query, active, 0, zoneKey);
+    GrantQuery earlier = GrantQuery.sign(mandate, Hash.ZERO, payee);
+    GrantQuery other =
+        GrantQuery.sign(createMandate(new Address(0, payee.getPublicKey())), nonce, payee);
+    return List.of(
+        new StatusCase("an active grant's status", true, valid),
+        new StatusCase(
+            "an ended grant's status", true, SignedGrantStatus.sign(query, ended, 0, zoneKey)),
+        new StatusCase("a changed state", false, new SignedGrantStatus(ended, valid.proof())),
+        new StatusCase("a changed remainder", false, new SignedGrantStatus(larger, valid.proof())),
+        new StatusCase(
+            "an earlier query's status",
+            false,
+            SignedGrantStatus.sign(earlier, active, 0, zoneKey)),
+        new StatusCase(
+            "another grant's status", false, SignedGrantStatus.sign(other, ended, 0, zoneKey)),
+        new StatusCase(
+            "a status that another zone has signed",
+            false,
+            SignedGrantStatus.sign(query, ended, 0, scenario.zoneKeys.get(1))));
   }
 
   private void addCase(String name, boolean isValid, DrawRequest asked, PreparedDraw answer) {

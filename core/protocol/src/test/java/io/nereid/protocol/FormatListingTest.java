@@ -35,8 +35,8 @@ import io.nereid.protocol.grant.Draw;
 import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantQuery;
-import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import io.nereid.protocol.ledger.Claim;
 import io.nereid.protocol.ledger.DatedOrder;
 import io.nereid.protocol.ledger.LedgerBlock;
@@ -90,10 +90,12 @@ class FormatListingTest {
             DrawRequest.Terms.class,
             PreparedDraw.class,
             PreparedDraw.Unpaid.Terms.class,
+            PreparedDraw.Ended.Terms.class,
             Draw.class,
             GrantQuery.class,
             GrantQuery.Terms.class,
-            GrantStatus.class,
+            SignedGrantStatus.class,
+            SignedGrantStatus.Terms.class,
             PolicyView.class,
             ServiceToken.class,
             Entry.class,

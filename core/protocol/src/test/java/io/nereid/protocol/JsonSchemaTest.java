@@ -51,9 +51,9 @@ import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantRevocation;
-import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import io.nereid.protocol.ledger.Claim;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
@@ -127,7 +127,7 @@ class JsonSchemaTest {
             PreparedDraw.class,
             Draw.class,
             GrantQuery.class,
-            GrantStatus.class,
+            SignedGrantStatus.class,
             PolicyOrder.class,
             PolicyView.class,
             FeedPage.class,

@@ -4,6 +4,7 @@ import io.nereid.client.Connection;
 import io.nereid.client.Signer;
 import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.DrawClient;
+import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.GrantClient;
 import io.nereid.client.rpc.NetworkClient;
 import io.nereid.merchant.RequestException;
@@ -18,10 +19,10 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,32 +151,43 @@ public final class GrantIntake {
   private GrantStatus.State readState(GrantEvidence evidence) {
     NetworkClient network = connection.getNetwork();
     int payerZone = evidence.grants().terms().channel().zone();
-    GrantQuery query = GrantQuery.sign(evidence.grants(), signer.key());
-    GrantStatus status;
     try {
-      status =
-          connection.await(
-              () -> {
-                Deadline deadline = Deadline.after(network.getLoop(), ZONE_TIMEOUT);
-                return network
-                    .getTopologyFollower()
-                    .discoverZone(payerZone, ZONE_TIMEOUT)
-                    .thenCompose(
-                        _ ->
-                            network
-                                .getVerifier()
-                                .verify(
-                                    network.requireZone(payerZone),
-                                    evidence,
-                                    EvidenceVerifier::verifyGrant,
-                                    deadline))
-                    .thenCompose(_ -> new DrawClient(network).readStatus(query, deadline));
-              });
+      return connection.await(
+          () -> {
+            Deadline deadline = Deadline.after(network.getLoop(), ZONE_TIMEOUT);
+            return network
+                .getTopologyFollower()
+                .discoverZone(payerZone, ZONE_TIMEOUT)
+                .thenCompose(
+                    _ ->
+                        network
+                            .getVerifier()
+                            .verify(
+                                network.requireZone(payerZone),
+                                evidence,
+                                EvidenceVerifier::verifyGrant,
+                                deadline))
+                .thenCompose(
+                    _ ->
+                        new DrawClient(network)
+                            .readStatus(evidence.grants(), signer.key(), deadline)
+                            .exceptionallyCompose(GrantIntake::reportUnknownState))
+                .thenApply(GrantStatus::state);
+          });
     } catch (UnconfirmedEvidenceException e) {
       throw new RequestException(RequestException.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
     } catch (VerificationException e) {
       throw new MalformedException("the grant's evidence is invalid: " + e.getMessage());
     }
-    return status.state();
+  }
+
+  /**
+   * An error or a forged status says nothing about the grant, so the caller repeats its request.
+   */
+  private static CompletableFuture<GrantStatus> reportUnknownState(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        new RequestException(
+            RequestException.Code.UNAVAILABLE,
+            "the grant's state is unknown: " + Futures.describeFailure(failure)));
   }
 }

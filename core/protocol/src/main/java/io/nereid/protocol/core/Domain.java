@@ -76,6 +76,8 @@ public enum Domain {
   DRAW_REQUEST(0x35, 1),
   PREPARED_DRAW(0x36, 1),
   GRANT_QUERY(0x37, 1),
+  ENDED_DRAW(0x38, 1),
+  GRANT_STATUS(0x39, 1),
 
   TOPOLOGY(0x70, 1),
   SUPPORT_LOOKUP(0x71, 1),

@@ -10,15 +10,18 @@ import io.nereid.protocol.channel.CreditState;
 import io.nereid.protocol.channel.SignedTransfer;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.core.Address;
+import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.PublicKey;
+import io.nereid.protocol.core.Signature;
 import io.nereid.protocol.core.SignatureBatch;
 import io.nereid.protocol.core.UnconfirmedEvidenceException;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.ledger.KeyRegistry;
+import io.nereid.protocol.ledger.ZoneKey;
 import io.nereid.protocol.merkle.SumNode;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +60,20 @@ public final class EvidenceVerifier {
 
   public KeyRegistry getRegistry() {
     return registry;
+  }
+
+  /**
+   * Requires that the newest key of {@code zone} has signed {@code terms}. No block holds such an
+   * answer to a nonce, so an older key, which may be stolen, does not count.
+   */
+  public void verifyAnswer(int zone, Domain domain, Record terms, Signature signature) {
+    List<List<ZoneKey>> keys = getRegistry().zones();
+    VerificationException.require(
+        zone < keys.size()
+            && Backports.getLast(keys.get(zone)).key().verify(domain, terms, signature),
+        "zone %s has not signed %s with its newest key",
+        zone,
+        terms);
   }
 
   /**

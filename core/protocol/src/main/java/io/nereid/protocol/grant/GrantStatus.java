@@ -1,8 +1,8 @@
 package io.nereid.protocol.grant;
 
 /**
- * What a payee may know of its grant, at a released block. No signature covers it. The zone keeps
- * nothing of an ended grant, so the three figures of the period are 0 unless it is active.
+ * What a payee may know of its grant, at a released block. The zone keeps nothing of an ended
+ * grant, so the three figures of the period are 0 unless it is active.
  *
  * @param remainder what the period from {@code periodStart} still allows, which a hold reserves
  */

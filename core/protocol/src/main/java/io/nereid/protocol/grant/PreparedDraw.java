@@ -10,7 +10,6 @@ import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.channel.Transfer;
 import io.nereid.protocol.codec.Bytes;
 import io.nereid.protocol.codec.Variant;
-import io.nereid.protocol.core.Backports;
 import io.nereid.protocol.core.Domain;
 import io.nereid.protocol.core.Hash;
 import io.nereid.protocol.core.Signature;
@@ -18,8 +17,6 @@ import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.DebitEvidence;
 import io.nereid.protocol.evidence.EvidenceVerifier;
-import io.nereid.protocol.ledger.ZoneKey;
-import java.util.List;
 
 /** A zone's answer to a {@link DrawRequest}. It shows no total of the channel. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "status")
@@ -56,7 +53,8 @@ public sealed interface PreparedDraw {
    *
    * @param encryptedOpening the opening of {@code terms}, which only the zone can decrypt
    * @param blockTime that of the searched state; an earlier draw that expires before it is void
-   * @param proof the zone's signature of the {@link Terms}, so that no gateway hides a payment
+   * @param proof the zone's signature of the {@link Unpaid.Terms}, so that no gateway hides a
+   *     payment
    */
   @Variant(2)
   @JsonTypeName("unpaid")
@@ -73,7 +71,7 @@ public sealed interface PreparedDraw {
         int generation,
         SigningKey key) {
       Signature signature =
-          key.sign(Domain.PREPARED_DRAW, new Terms(terms.computeId(), blockTime, nonce));
+          key.sign(Domain.PREPARED_DRAW, new Unpaid.Terms(terms.computeId(), blockTime, nonce));
       return new Unpaid(
           terms, encryptedOpening, blockTime, new SignedSearch.Proof(generation, signature));
     }
@@ -91,23 +89,54 @@ public sealed interface PreparedDraw {
           terms.expiresAt(),
           Transfer.MAX_LIFETIME_MILLIS,
           blockTime);
-      int zone = terms.sender().zone();
-      List<List<ZoneKey>> keys = verifier.getRegistry().zones();
-      require(
-          zone < keys.size()
-              && Backports.getLast(keys.get(zone))
-                  .key()
-                  .verify(
-                      Domain.PREPARED_DRAW,
-                      new Terms(terms.computeId(), blockTime, request.nonce()),
-                      proof.signature()),
-          "zone %s has not signed these terms with its newest key",
-          zone);
+      verifier.verifyAnswer(
+          terms.sender().zone(),
+          Domain.PREPARED_DRAW,
+          new Unpaid.Terms(terms.computeId(), blockTime, request.nonce()),
+          proof.signature());
     }
 
     /** Returns whether the zone can never debit {@code earlier}, a draw of the same reference. */
     public boolean excludes(Transfer earlier) {
       return terms.sequence() > earlier.sequence() || blockTime > earlier.expiresAt();
+    }
+  }
+
+  /**
+   * The grant has ended for good, and the grantee has neither signed nor received a payment of the
+   * reference.
+   *
+   * @param blockTime as in {@link Unpaid}
+   * @param proof the zone's signature of the {@link Ended.Terms}
+   */
+  @Variant(3)
+  @JsonTypeName("ended")
+  record Ended(long blockTime, SignedSearch.Proof proof) implements PreparedDraw {
+    /** The message that the zone signs. */
+    public record Terms(Hash grantId, String reference, long blockTime, Hash nonce) {
+      static Ended.Terms of(DrawRequest request, long blockTime) {
+        return new Ended.Terms(
+            request.grants().terms().computeId(), request.reference(), blockTime, request.nonce());
+      }
+    }
+
+    public static Ended sign(DrawRequest request, long blockTime, int generation, SigningKey key) {
+      Signature signature = key.sign(Domain.ENDED_DRAW, Ended.Terms.of(request, blockTime));
+      return new Ended(blockTime, new SignedSearch.Proof(generation, signature));
+    }
+
+    @Override
+    public void verify(DrawRequest request, EvidenceVerifier verifier) {
+      verifier.verifyAnswer(
+          request.grants().terms().channel().zone(),
+          Domain.ENDED_DRAW,
+          Ended.Terms.of(request, blockTime),
+          proof.signature());
+    }
+
+    /** Like {@link Unpaid#excludes}. {@code grantId} is that of the request. */
+    public boolean excludes(Transfer earlier, Hash grantId) {
+      return grantId.equals(earlier.grantId()) || blockTime > earlier.expiresAt();
     }
   }
 }

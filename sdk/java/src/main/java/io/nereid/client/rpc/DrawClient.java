@@ -2,16 +2,22 @@ package io.nereid.client.rpc;
 
 import io.nereid.client.ZoneSealedException;
 import io.nereid.protocol.api.Outcome;
+import io.nereid.protocol.core.Hash;
+import io.nereid.protocol.core.SigningKey;
 import io.nereid.protocol.grant.Draw;
 import io.nereid.protocol.grant.DrawRequest;
+import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import java.util.concurrent.CompletableFuture;
 
 /** A payee's requests to its payers' zones. Each is safe to repeat. Owned by the event loop. */
 public record DrawClient(NetworkClient network) {
-  /** Returns the verified payment of the request's reference, or else the terms to sign. */
+  /**
+   * Returns the verified payment of the request's reference, the terms to sign, or the grant's end.
+   */
   public CompletableFuture<PreparedDraw> prepareDraw(DrawRequest request, Deadline deadline) {
     int zone = request.grants().terms().channel().zone();
     return post(zone, "/v1/draws/prepare", request, PreparedDraw.class, deadline)
@@ -34,9 +40,18 @@ public record DrawClient(NetworkClient network) {
                         zone, outcome, (keys, it) -> it.verify(draw.transfer(), keys), deadline));
   }
 
-  public CompletableFuture<GrantStatus> readStatus(GrantQuery query, Deadline deadline) {
-    int zone = query.grants().terms().channel().zone();
-    return post(zone, "/v1/grant-status", query, GrantStatus.class, deadline)
+  /** Returns the verified status of the grant whose grantee is {@code key}. */
+  public CompletableFuture<GrantStatus> readStatus(
+      GrantChain grants, SigningKey key, Deadline deadline) {
+    int zone = grants.terms().channel().zone();
+    GrantQuery query = GrantQuery.sign(grants, Hash.generate(network.getLoop().getRandom()), key);
+    return post(zone, "/v1/grant-status", query, SignedGrantStatus.class, deadline)
+        .thenCompose(
+            answer ->
+                network
+                    .getVerifier()
+                    .verify(zone, answer, (keys, it) -> it.verify(query, keys), deadline))
+        .thenApply(SignedGrantStatus::status)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ZoneSealedException

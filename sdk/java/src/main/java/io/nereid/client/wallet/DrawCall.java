@@ -6,7 +6,6 @@ import io.nereid.client.rpc.Deadline;
 import io.nereid.client.rpc.DrawClient;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.store.StoredDraws;
-import io.nereid.protocol.api.ApiError;
 import io.nereid.protocol.api.ApiException;
 import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.Outcome;
@@ -75,7 +74,7 @@ final class DrawCall {
         .thenCompose(unused -> prepareDraw())
         .thenApply(
             answer -> {
-              if (answer.orElse(null) instanceof PreparedDraw.Paid paid) {
+              if (answer instanceof PreparedDraw.Paid paid) {
                 return PaymentLookup.fromResult(toResult(paid.outcome()));
               }
               return findLiveDraw(answer) == null
@@ -95,13 +94,12 @@ final class DrawCall {
         : Futures.limitWait(wallet.getLoop(), turn, deadline.getRemaining());
   }
 
-  /** Returns no answer if the grant has ended without paying the reference. */
-  private CompletableFuture<Optional<PreparedDraw>> prepareDraw() {
+  private CompletableFuture<PreparedDraw> prepareDraw() {
     Hash nonce = Hash.generate(wallet.getLoop().getRandom());
     DrawRequest request =
         DrawRequest.sign(
             grants, payment.amount(), payment.reference(), nonce, wallet.signer().key());
-    return Futures.emptyOn(ErrorCode.GRANT_ENDED, client.prepareDraw(request, deadline));
+    return client.prepareDraw(request, deadline);
   }
 
   private CompletableFuture<Optional<PaymentResult>> attemptDraw() {
@@ -111,8 +109,8 @@ final class DrawCall {
     return prepareDraw().thenCompose(this::handleAnswer);
   }
 
-  private CompletableFuture<Optional<PaymentResult>> handleAnswer(Optional<PreparedDraw> answer) {
-    if (answer.orElse(null) instanceof PreparedDraw.Paid paid) {
+  private CompletableFuture<Optional<PaymentResult>> handleAnswer(PreparedDraw answer) {
+    if (answer instanceof PreparedDraw.Paid paid) {
       PaymentResult result = toResult(paid.outcome());
       return removeDraw(result)
           .thenApply(
@@ -128,7 +126,7 @@ final class DrawCall {
       return Futures.delay(wallet.getLoop(), deadline.clamp(delay))
           .thenCompose(unused -> submitDraw(earlier));
     }
-    if (!(answer.orElse(null) instanceof PreparedDraw.Unpaid unpaid)) {
+    if (!(answer instanceof PreparedDraw.Unpaid unpaid)) {
       return removeDraw(createAbandonment(AbandonReason.GRANT_ENDED, null));
     }
     long limit = grants.computePaymentLimit();
@@ -149,15 +147,16 @@ final class DrawCall {
   }
 
   /** Returns the stored draw, unless {@code answer} shows that the zone can never debit it. */
-  private @Nullable Draw findLiveDraw(Optional<PreparedDraw> answer) {
+  private @Nullable Draw findLiveDraw(PreparedDraw answer) {
     Draw stored = draws.find(key);
     if (stored == null) {
       return null;
     }
     boolean isVoid =
-        answer.orElse(null) instanceof PreparedDraw.Unpaid unpaid
+        answer instanceof PreparedDraw.Unpaid unpaid
             ? unpaid.excludes(stored.terms())
-            : grants.terms().computeId().equals(stored.terms().grantId());
+            : answer instanceof PreparedDraw.Ended ended
+                && ended.excludes(stored.terms(), grants.terms().computeId());
     return isVoid ? null : stored;
   }
 
@@ -167,7 +166,7 @@ final class DrawCall {
     return client
         .submitDraw(draw, deadline)
         .thenCompose(outcome -> handleOutcome(draw, outcome))
-        .exceptionallyCompose(failure -> handleError(draw, failure));
+        .exceptionallyCompose(this::handleError);
   }
 
   private CompletableFuture<Optional<PaymentResult>> handleOutcome(Draw draw, Outcome outcome) {
@@ -188,20 +187,13 @@ final class DrawCall {
     return removeDraw(isVerdict ? createAbandonment(reason, null) : null);
   }
 
-  private CompletableFuture<Optional<PaymentResult>> handleError(Draw draw, Throwable failure) {
+  /** No signature covers an error, so the draw stays until a verified answer decides it. */
+  private CompletableFuture<Optional<PaymentResult>> handleError(Throwable failure) {
     if (!(Futures.unwrap(failure) instanceof ApiException exception)) {
       return CompletableFuture.failedFuture(failure);
     }
-    ApiError error = exception.getError();
-    lastFailure = error.message();
-    // No signature covers an error, so the draw stays until the next answer excludes it.
-    if (error.code() == ErrorCode.SEQUENCE_TAKEN || !error.outcomeKnown()) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    boolean isVerdict =
-        draw.transfer().id().equals(signedId) && error.code() != ErrorCode.GRANT_ENDED;
-    return removeDraw(
-        isVerdict ? createAbandonment(AbandonReason.REJECTED, error.message()) : null);
+    lastFailure = exception.getError().message();
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /** Returns {@code result} once the store has durably forgotten the payment's draw. */

@@ -16,7 +16,6 @@ import io.nereid.protocol.evidence.EvidenceVerifier;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
-import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +70,7 @@ public final class Payee {
   public CompletableFuture<GrantStatus> getGrantStatus(GrantChain grants, Duration timeout) {
     requireGrantee(grants);
     return new DrawClient(wallet.network())
-        .readStatus(GrantQuery.sign(grants, wallet.signer().key()), createDeadline(timeout));
+        .readStatus(grants, wallet.signer().key(), createDeadline(timeout));
   }
 
   /**

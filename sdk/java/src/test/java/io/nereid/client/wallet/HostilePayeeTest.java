@@ -19,6 +19,7 @@ import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.Limits;
+import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.simulator.Host;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +98,7 @@ class HostilePayeeTest extends DrawFixture {
     assertThat(
             List.of(
                 post("/v1/draws/prepare", DrawRequest.sign(mandate, 1, "a", Hash.ZERO, other)),
-                post("/v1/grant-status", GrantQuery.sign(mandate, other))))
+                post("/v1/grant-status", GrantQuery.sign(mandate, Hash.ZERO, other))))
         .allMatch(response -> readError(response).code() == ErrorCode.BAD_SIGNATURE);
 
     GrantChain unlogged = new GrantChain(createTerms(2, shopKey, null).sign(other), null);
@@ -124,8 +125,8 @@ class HostilePayeeTest extends DrawFixture {
 
     for (String reference : List.of("secret", "unpaid")) {
       DrawRequest request = DrawRequest.sign(forged, 1, reference, Hash.ZERO, thief.key());
-      assertThat(readError(post("/v1/draws/prepare", request)).code())
-          .isEqualTo(ErrorCode.GRANT_ENDED);
+      assertThat(post("/v1/draws/prepare", request).decodeJson(PreparedDraw.class))
+          .isInstanceOf(PreparedDraw.Ended.class);
     }
   }
 

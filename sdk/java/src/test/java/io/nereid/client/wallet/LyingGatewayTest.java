@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nereid.client.TestWallet;
 import io.nereid.client.wallet.PaymentResult.Status;
 import io.nereid.harness.SimulatedCluster;
+import io.nereid.protocol.api.ApiException;
+import io.nereid.protocol.api.ErrorCode;
 import io.nereid.protocol.api.SignedSearch;
 import io.nereid.protocol.api.StatePage;
 import io.nereid.protocol.core.Hash;
@@ -15,11 +17,13 @@ import io.nereid.protocol.core.VerificationException;
 import io.nereid.protocol.evidence.Receipt;
 import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.runtime.http.HttpRequest;
 import io.nereid.simulator.Host;
 import io.nereid.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,9 +31,9 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Whoever relays a search cannot make a wallet miss an earlier payment. */
+/** Whoever relays a request cannot make a wallet miss an earlier payment, or end a grant. */
 class LyingGatewayTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -53,9 +57,6 @@ class LyingGatewayTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/bug-unsigned-grant-end.md",
-      withExceptions = AssertionError.class)
   void endOfAnotherGrantDoesNotMakeAPaidChargeUnpaid() {
     Payee payee = shop.getCore().getPayee();
     GrantChain live = createMandate("live");
@@ -63,14 +64,107 @@ class LyingGatewayTest {
     shop.join(payee.charge(live, 10, "january", TIMEOUT)).toReceipt().orElseThrow();
     shop.join(payee.endMandate(ended, TIMEOUT));
     DrawRequest other = DrawRequest.sign(ended, 10, "other", Hash.ZERO, shop.getSigner().key());
-    shop.rewriteRequests(
-        request ->
-            request.path().equals("/v1/draws/prepare")
-                ? SimulatedCluster.createPost(request.path(), other)
-                : request);
+    shop.rewriteRequests(replaceBody("/v1/draws/prepare", other));
 
     assertThat(shop.join(payee.charge(live, 10, "january", TIMEOUT)).status())
-        .isNotEqualTo(Status.ABANDONED);
+        .isEqualTo(Status.NOT_SENT);
+    assertThat(shop.join(payee.getCharge(live, "january", TIMEOUT)).status())
+        .isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void grantEndedErrorDoesNotMakeAPaidChargeUnpaid() {
+    Payee payee = shop.getCore().getPayee();
+    GrantChain live = createMandate("live");
+    shop.join(payee.charge(live, 10, "january", TIMEOUT)).toReceipt().orElseThrow();
+    HttpRequest failing = createGrantEndedRequest();
+    shop.rewriteRequests(request -> request.path().equals("/v1/draws/prepare") ? failing : request);
+
+    assertThatThrownBy(() -> shop.join(payee.charge(live, 10, "january", TIMEOUT)))
+        .isInstanceOf(ApiException.class);
+    assertThatThrownBy(() -> shop.join(payee.getCharge(live, "january", TIMEOUT)))
+        .isInstanceOf(ApiException.class);
+  }
+
+  @Test
+  void statusOfAnotherGrantOrAnEarlierQueryIsRejected() {
+    Payee payee = shop.getCore().getPayee();
+    GrantChain live = createMandate("live");
+    GrantChain ended = createMandate("ended");
+    shop.join(payee.endMandate(ended, TIMEOUT));
+
+    for (GrantChain queried : List.of(ended, live)) {
+      GrantQuery query = GrantQuery.sign(queried, Hash.ZERO, shop.getSigner().key());
+      shop.rewriteRequests(replaceBody("/v1/grant-status", query));
+      assertThatThrownBy(() -> shop.join(payee.getGrantStatus(live, TIMEOUT)))
+          .isInstanceOf(VerificationException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GRANT_ENDED", "MALFORMED"})
+  void errorDoesNotDecideADrawThatTheGatewayKeeps(ErrorCode code) {
+    Payee payee = shop.getCore().getPayee();
+    GrantChain live = createMandate("live");
+    HttpRequest failing =
+        code == ErrorCode.GRANT_ENDED
+            ? createGrantEndedRequest()
+            : SimulatedCluster.createPost("/v1/draws", "");
+    List<HttpRequest> kept = keepDraws(failing);
+
+    assertThat(shop.join(payee.charge(live, 10, "january", Duration.ofSeconds(2))).status())
+        .isEqualTo(Status.UNKNOWN);
+    assertThat(shop.join(payee.getCharge(live, "january", TIMEOUT)).status())
+        .isEqualTo(Status.UNKNOWN);
+
+    assertThat(kept).map(HttpRequest::body).containsOnly(kept.getFirst().body());
+    cluster.fetch(cluster.waitForLeader(0), kept.getFirst());
+    assertThat(shop.join(payee.getCharge(live, "january", TIMEOUT)).status())
+        .isEqualTo(Status.FINAL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,FINAL", "true,ABANDONED"})
+  void keptDrawOfAnEndedGrantDelaysAnotherGrantOnlyUntilItExpires(
+      boolean hasEnded, Status expected) {
+    Payee payee = shop.getCore().getPayee();
+    GrantChain first = createMandate("first");
+    GrantChain second = createMandate("second");
+    keepDraws(SimulatedCluster.createPost("/v1/draws", ""));
+    shop.join(payee.charge(first, 10, "january", Duration.ofSeconds(1)));
+    shop.rewriteRequests(request -> request).join(payee.endMandate(first, TIMEOUT));
+    if (hasEnded) {
+      shop.join(payee.endMandate(second, TIMEOUT));
+    }
+
+    assertThat(shop.join(payee.charge(second, 10, "january", Duration.ofSeconds(35))).status())
+        .isEqualTo(expected);
+  }
+
+  /** Sends {@code replacement} in place of each draw, and collects the draws in the result. */
+  private List<HttpRequest> keepDraws(HttpRequest replacement) {
+    List<HttpRequest> kept = new ArrayList<>();
+    shop.rewriteRequests(
+        request -> {
+          if (!request.path().equals("/v1/draws")) {
+            return request;
+          }
+          kept.add(request);
+          return replacement;
+        });
+    return kept;
+  }
+
+  /** Returns a request that the zone answers with the error {@code grant_ended}. */
+  private HttpRequest createGrantEndedRequest() {
+    GrantChain ended = createMandate("ended");
+    shop.join(shop.getCore().getPayee().endMandate(ended, TIMEOUT));
+    return SimulatedCluster.createPost("/v1/grants", ended);
+  }
+
+  private static UnaryOperator<HttpRequest> replaceBody(String path, Object body) {
+    return request ->
+        request.path().equals(path) ? SimulatedCluster.createPost(path, body) : request;
   }
 
   private GrantChain createMandate(String label) {

@@ -20,9 +20,9 @@ import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantRevocation;
-import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PolicyOrder;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import io.nereid.protocol.json.JsonTranscoder;
 import io.nereid.runtime.http.HttpRequest;
 
@@ -78,8 +78,8 @@ public final class GrantOperations {
   public static final Operation<Draw, Outcome> SUBMIT_DRAW =
       createPost(226, Priority.WRITE, "/v1/draws", Draw.class, Outcome.class);
 
-  public static final Operation<GrantQuery, GrantStatus> READ_GRANT_STATUS =
-      createPost(227, Priority.READ, "/v1/grant-status", GrantQuery.class, GrantStatus.class);
+  public static final Operation<GrantQuery, SignedGrantStatus> READ_GRANT_STATUS =
+      createPost(227, Priority.READ, "/v1/grant-status", GrantQuery.class, SignedGrantStatus.class);
 
   public record PolicyRead(Address channel, ServiceToken token) {}
 

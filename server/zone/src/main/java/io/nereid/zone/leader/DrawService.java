@@ -26,6 +26,7 @@ import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantQuery;
 import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import io.nereid.runtime.EventLoop;
 import io.nereid.zone.state.ChannelGrants;
 import io.nereid.zone.state.ZoneState;
@@ -82,9 +83,14 @@ public final class DrawService {
   }
 
   /** The caller has verified the signatures of {@code query}. */
-  public void readStatus(GrantQuery query, Reply<GrantStatus> reply) {
+  public void readStatus(GrantQuery query, Reply<SignedGrantStatus> reply) {
     Grant.Terms grant = requireNetwork(query.grants());
-    barrier.addRead(() -> computeStatus(grant), replies.track(reply)::succeed);
+    Reply<SignedGrantStatus> tracked = replies.track(reply);
+    barrier.addRead(
+        () -> computeStatus(grant),
+        status ->
+            loop.compute(
+                () -> SignedGrantStatus.sign(query, status, generation, key), tracked::succeed));
   }
 
   /**
@@ -164,7 +170,9 @@ public final class DrawService {
       Hash salt = Hash.generate(loop.getRandom());
       loop.compute(() -> createTerms(request, head, salt), reply::succeed);
     } else {
-      reply.fail(GrantGate.createEndedError(grant.computeId()));
+      loop.<PreparedDraw>compute(
+          () -> PreparedDraw.Ended.sign(request, head.status.blockTime(), generation, key),
+          reply::succeed);
     }
   }
 

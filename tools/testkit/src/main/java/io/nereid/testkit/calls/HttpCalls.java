@@ -23,9 +23,9 @@ import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
 import io.nereid.protocol.grant.GrantEvidence;
 import io.nereid.protocol.grant.GrantQuery;
-import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.grant.PreparedDraw;
+import io.nereid.protocol.grant.SignedGrantStatus;
 import io.nereid.runtime.net.NodeId;
 import io.nereid.testkit.calls.CallFixture.Account;
 import java.net.URI;
@@ -148,8 +148,8 @@ final class HttpCalls implements AutoCloseable {
         SAMPLE_COUNT,
         index -> requireReceipt(((PreparedDraw.Paid) prepare.apply(index)).outcome()));
     HttpRequest.Builder status =
-        createPost(leader + "/v1/grant-status", GrantQuery.sign(mandate, key));
-    timeCall("grant status", size, SAMPLE_COUNT, _ -> fetchJson(status, GrantStatus.class));
+        createPost(leader + "/v1/grant-status", GrantQuery.sign(mandate, Hash.ZERO, key));
+    timeCall("grant status", size, SAMPLE_COUNT, _ -> fetchJson(status, SignedGrantStatus.class));
   }
 
   private static void requireReceipt(Outcome outcome) {

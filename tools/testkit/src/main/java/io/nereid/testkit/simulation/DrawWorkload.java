@@ -1,5 +1,7 @@
 package io.nereid.testkit.simulation;
 
+import io.nereid.client.rpc.Deadline;
+import io.nereid.client.rpc.DrawClient;
 import io.nereid.client.rpc.Futures;
 import io.nereid.client.rpc.GrantClient;
 import io.nereid.client.rpc.NetworkClient;
@@ -23,6 +25,7 @@ import io.nereid.protocol.grant.Draw;
 import io.nereid.protocol.grant.DrawRequest;
 import io.nereid.protocol.grant.Grant;
 import io.nereid.protocol.grant.GrantChain;
+import io.nereid.protocol.grant.GrantStatus;
 import io.nereid.protocol.grant.Limits;
 import io.nereid.protocol.grant.PreparedDraw;
 import io.nereid.simulator.Host;
@@ -118,6 +121,13 @@ final class DrawWorkload {
                     || result.reason() != AbandonReason.INSUFFICIENT_FUNDS,
                 "HeldFunds",
                 "a capture lacked funds: " + result);
+            if (result.reason() == AbandonReason.GRANT_ENDED) {
+              // Each reference belongs to one grant, so no server can draw it later.
+              context
+                  .checker()
+                  .recordAbandonedDraw(owner.channel(), grant.requireRecipient(), reference);
+              checkEndedStatus(grant);
+            }
             callback.accept(result);
           },
           failure -> context.requireApiError("a draw", failure));
@@ -353,6 +363,20 @@ final class DrawWorkload {
           context.checker().recordGrantEnd(grant.terms().computeId(), view);
           context.coverage().increment("draw.ended", grant.terms().kind());
           drawConcurrently(grant);
+        });
+  }
+
+  private void checkEndedStatus(GrantChain grant) {
+    observe(
+        new DrawClient(network)
+            .readStatus(grant, granteeKey, Deadline.after(network.getLoop(), TIMEOUT)),
+        status -> {
+          context.coverage().increment("draw.status", status.state());
+          require(
+              status.state() != GrantStatus.State.ACTIVE
+                  && status.state() != GrantStatus.State.NOT_LOGGED,
+              "FinalGrantEnd",
+              "the status is " + status + " after the signed end of " + grant.terms());
         });
   }
 
