@@ -146,6 +146,7 @@ Each entry records one decision: the problem, the options that were tried with t
 | [many-zones](many-zones.md) | Why 48 zones cost more for each payment than six |
 | [one-zone](one-zone.md) | One zone's highest rate, with hashing and encoding moved to workers |
 | [one-machine](one-machine.md) | On one machine, three zone servers carry the wallets' load better than nine |
+| [releases-compared](releases-compared.md) | Alternating runs against earlier releases, and what grants cost a plain payment |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes after the second release cost in speed and availability |
 | [first-release-performance](first-release-performance.md) | The first release's throughput and latency |
 | [first-release-call-latency](first-release-call-latency.md) | The first release's time for each call |
