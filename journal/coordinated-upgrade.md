@@ -35,3 +35,13 @@ three servers, three watchtowers, two gateways, TLS and 20,200 accounts. That bu
 
 The 101 misses of the third run expired unpaid, with a known outcome: that pause was longer than their transfers' validity. No outcome was unknown, and every balance was right in all three runs.
 In the first run the old processes stopped in 0.06 to 1.3 s, and the rest was the start of nine JVMs on those cores. These networks were a minute old. A start that loads millions of channels takes longer, and was not measured.
+
+Two later model-run runs used `test-vectors/released/upgrade-under-load.py`, with the same network of 6 zones, and 500 batched payments a second for 120 s from 38d83f2c's `bench`. Other jobs had the rest of the machine.
+
+| Target; CPUs | Final of offered | Longest stall | The command took |
+| --- | --- | --- | --- |
+| 87e117b2; 3 | 49,106 of 59,765 | 46.0 s | 73 s |
+| 0875792c; 6 | 59,746 of 59,765 | 21.7 s | 32 s |
+
+Every miss was abandoned unpaid, no outcome was unknown, and every balance was right. After each upgrade, wallets of 38d83f2c paid, paid an earlier reference no second time, and verified receipts and a fresh audit.
+In the second run, `operator restart` then took 63 s, and all 99,849 payments around it were final, the slowest in 612 ms. In the first, that restart outlasted the script's load, which gave no result.

@@ -76,3 +76,59 @@ Of 68,230 simulation seeds on that commit, 23 failed. Each passed after the fixe
 On commit ffb785f8, 83 of the 93 scripts that first showed the bugs of dceecdca reported the right behaviour. Nine more did so as adapted copies on db813384, since a fix had changed their set-up or their right answer.
 The last is [a first-release wallet's history](bugs/bug-first-release-wallet-misreads-exit.md). A model-run tester's own client and checker found no violation in six fault schedules on ad7f2d16, nor in one
 schedule and a rolling upgrade from dceecdca on adbd1ba8 with the later fixes to connections.
+
+## All 51 scenarios
+
+Model-run, once each, with the default seed except for `stale-file`, on a 32-core AMD EPYC. Of the 51 scenarios, 43 passed and 8 failed. None lost a payment or paid a wrong amount.
+
+**With timing checks, on 0875792c.** Four ran at a time, each on 6 or 8 CPUs that nothing else used; other jobs had the last 4 CPUs. The options were the defaults, unless a row names them.
+
+| Scenario | CPUs | Result |
+| --- | --- | --- |
+| `overload` | 8 | **Failed P1, P3, P4 and its goodput**, which was 25% of 5,514 a second without backpressure, and 137% with it. One read showed a final state as pending, marked `nereid-finality: unknown` outside any fault. Two audits left zones unproved, and at least ten transfers had no verdict for 30.7 s. When these occurred was not recorded. Memory stayed at 935 MiB |
+| `lost-site` | 8 | **Failed**: one failover took 1,104 ms against 1,000, and the p99 during two returns was 281 and 225 ms, against a usual 48 and 34. The ledger resumed in 5.1 s, and no payment failed |
+| `hot-zone` | 8 | **Failed**: a p99 of 149 ms against 100 |
+| `slow-server` | 6 | **Failed** under one fault: a p99 of 202 ms against 75. It was up to 169 ms before the faults |
+| `slow-watchtower` | 6 | **Failed** in the first two of three rounds: a p90 of 497 and 263 ms against 100 |
+| `lost-credits` | 6 | **Failed** its timing: in the first attempt the payee saw no credit within 2.6 s. The second attempt's exit was exact |
+| `grants` | 8 | **Failed** its [restored check](#checks-that-had-become-looser): no racing phone reached its period's limit, since the phones made only 127 payments. The [payee's draws](bugs/bug-draws-delay-payer.md) are the inferred cause |
+| `mass-exit` | 8 | Passed in 434 s: 250,000 exits and 25,000 challenges in 1,381 blocks, and all paid exactly, within 125 blocks of the windows' end |
+| `ledger-failover` | 6 | Passed: blocks resumed in 1.9 s, and 20,000 exits were paid exactly |
+| `lost-site-crash` | 6 | Passed: payments resumed in at most 7.9 s |
+| `move-zone` | 8 | Passed, with a longest stall of 860 ms |
+| `rolling-restart` | 8 | Passed: all 60,604 payments were final |
+| `kill-leader`, `pause-leader`, `kill-server` | 8, 8, 6 | Passed, with failovers of at most 739, 1,675 and 424 ms |
+| `slow-clients`, `move-replica`, `kill-all`, `partition`, `drain`, `lost-group` | 8 | Passed |
+| `lasting-faults`, `drain-watchtower`, `cold-peak`, `read-flood`, `kill-gateway`, `degraded-restart`, `add-zone`, `one-way-partition`, `watchtower-loss`, `exit-race` | 6 | Passed |
+| `exit-flood`, `lost-zone-rebuild`, `exit-slow-history`, `exit-lost-watchtower` | 8, 6, 8, 6 | Passed at a reduced size: `--zones 2 --exits 5000`, at 200, 300, 50 and 200 payments a second. The last two had `--block-interval 50ms --challenge-window 600` |
+
+The misses of `slow-watchtower` and `lost-credits` came in the first 25 s of load, while the nodes were probably still compiling. That was not tested.
+
+**On 87e117b2, with `--zones 2 --rate 300` on 3 CPUs of a busy machine**, the other 15 passed: `empty-disk`, `old-disk`, `corrupt-disk`, `disk-full`, `ledger-outage`, `clock-skew`, `dust`, `random`,
+`wallet-exit`, `lost-device`, `last-books`, `equivocation`, `grants-sealed`, `grants-lost` and `archive-outage`.
+
+**`stale-file` [failed three times](bugs/bug-stale-file-scenario-never-starts.md#runs-without-the-readmission-wait)**, and still has no whole run.
+
+**An earlier `mass-exit` failed**, on 9ce781ea with 3 CPUs that builds and another cluster shared at times. All 250,000 exits were paid exactly, but fetching their evidence took 540 s, so the zone was sealed before they were filed.
+The last payout came 8,799 blocks after the seal's window, which fails `InsideWindow`. Five audits were 810 to 868 blocks old, against a limit of 800.
+
+### The release
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `./nereid demo` in a fresh clone | 87e117b2 | Passed in 81 s on 3 shared CPUs, with the build. Maven's repository was already filled |
+| `./nereid test`, with `ReadmeIT` and `ReleasedDataIT` for all three releases | 0875792c | Passed in CI. It was not repeated in that clone |
+| The release archive's `bench --clients wallets`, outside the checkout | 87e117b2 | All 4,469 payments were final, at only 150 a second on 3 CPUs. The p50 was 49 ms and the p99 1,363 ms |
+| The upgrade from 38d83f2c, and its wallets | Both | See [the measurements](coordinated-upgrade.md#measurements) |
+
+### Checks that had become looser
+
+A second model read each change.
+
+| Check | It had become | Now |
+| --- | --- | --- |
+| `DiskFaults`, `StaleFile` | They waited up to 120 s for a resumed replica's readmission | They pause the next node at once, as at dceecdca. A stall is a violation, after which the run continues |
+| `FaultSchedule` | It waited up to 30 s for every readmission | It isolates a replica at once. **Still weaker than at 38d83f2c**: it accepts [a stall that an exclusion explains](bugs/bug-returning-replica-waits-for-readmission.md) |
+| `SyncedWrites` | The parts of a signature between runs of zeros could be anywhere in one write | One piece, with a two-byte token for a run, and only on a watchtower |
+| `LostWatchtowerMonitor` | Any missing gauge counted as 0 | Only after the zone has moved |
+| `grants` | `device_refusals` was at least a constant 1, and counted a payee's failures | In each round a phone pays exactly its limit and is refused. With timing checks, the racing phones must reach theirs again |

@@ -42,3 +42,5 @@ While 16 cold JVMs share two CPUs, `overload`'s first half minute can complete u
 
 **With 1f1fa533**, `overload --zones 2 --seconds 10` on 16 CPUs of a moderately busy machine **failed**: a goodput of 48% of 17,397 a second, and 69% with backpressure. It recovered in 45 s. Two replicas took 1,144 and 1,158 MiB,
 probably since the heap target now [follows the allocation rate](../one-zone.md). One audit also failed with a refused connection, as in an earlier run. No watchtower logged an error or an exit, so that is unexplained.
+
+**With 0875792c**, `overload` on 8 idle CPUs [failed](../test-runs.md#all-51-scenarios) its goodput, P3 and P4, and again showed a final state as pending. The cause was not traced.

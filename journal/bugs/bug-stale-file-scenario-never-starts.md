@@ -54,3 +54,15 @@ With that fix, a copy that starts at pass 13 passed the last four passes on a ne
 | --- | --- |
 | For a file, before the node is stopped | As strict: it is inside the same 120 s |
 | For a resumed replica's readmission, before the next fault | **Weaker.** dceecdca paused the leader at once, and payments had to go on. Since [exclusions](../../docs/security.md) that is a second fault. The wait also passed on any answer without the metric, and now requires the value 0 |
+
+## Runs without the readmission wait
+
+That wait is removed, so the scenario is as strict as at dceecdca, and fails. Three model-run runs had `--servers 3 --gateways 1 --seed 839201`. None found a loss or a wrong answer, and **none reached the end**.
+
+| Commit | Options; CPUs | Passes | Failures |
+| --- | --- | --- | --- |
+| 9ce781ea | `--zones 4 --rate 300`; 3, shared with builds | Stopped in pass 2 after 16 minutes, as too slow to finish | Two stalls of 120 s while a replica was paused |
+| 9ce781ea | `--zones 2 --rate 160`; 3, and 2 for the last 2 minutes | Ended in pass 9, after 46 minutes, 665 faults and 378,727 final payments | Four stalls. Then the watchtower did not serve 71,580 credits in 120 s. It was fetching damaged blocks and rebuilding a damaged part of its archived index |
+| 0875792c | The same, from pass 11 on; 2, shared with builds in the second half | Ended in pass 13, after 29 minutes and 216 faults | One stall. Then a restarted server, which took 47 s to listen, had not caught up after 120 s. The builds are the inferred cause |
+
+The logs show the cause of three of the seven stalls: a pause lasted over 1 s, and the next one came [before the readmission](bug-returning-replica-waits-for-readmission.md). The other four were not traced. The first two runs had the restored checks on top of their commit.
