@@ -365,8 +365,9 @@ Every run places its servers in three sites. The table counts those in which a s
 | 861d0b95 | 8,500 | 3,433 | 1,757 | 0 |
 | e1fc96dc | 5,500 | 2,195 | 1,141 | 0 |
 | e94a9929 | 7,500 | 2,985 | 1,558 | 1 |
-| 0875792c | 500 | 198 | 103 | 0 |
-| Total | 30,500 | At least 10,552 | 6,300 | 5 |
+| 0875792c | 3,000 | 1,198 | 628 | 0 |
+| 949afbc4 | 2,000 | 792 | 422 | 0 |
+| Total | 35,000 | At least 12,344 | 7,247 | 5 |
 
 | Seeds | Check | Cause | Disposition |
 | --- | --- | --- | --- |
