@@ -87,7 +87,78 @@ Another model, which wrote none of the servers, repeated the check after the new
   The injector now waits for the servers before it repeats the command.
 - `overlapping`, `partitions`, `stalls`, `stalled_destroy`, `seal` and `halt` were not repeated.
 
+## With grants and splits
+
+A third model, which wrote none of the servers, repeated the check. It is model-run too. The two updates above were not kept, so it started again from the client for dceecdca and the documents.
+It restored their checks and schedules, except the three that stop history's loop, and added credit frames. A cluster has 7 zones on 3 servers, or 8 on 6, with 3 watchtowers, 3 copies of the ledger and 2 gateways in three sites.
+
+On each of 12 channels, the owner, a device, the payees of a mandate and of a hold, and a compliance key race for the sequence. Each goes on beyond its limits and after its end, and half of the orders are replayed later.
+Splits have 2 to 16 parts, in random order and sometimes incomplete. Two more channels send batches of up to 400 transfers, among copies with a forged opening or signature.
+
+The client also reads every zone's [feed](../docs/grants.md#the-feed). The checker verifies it, requires that it holds every signed debit and proved order, and replays it through a model of the documents.
+
+| New in this check | Requires |
+| --- | --- |
+| Limits | No debit exceeds a grant's, its device's or a policy's limit, for a payment or a period. A split counts as its sum |
+| Ends | No debit follows a revocation, a freeze, an expiry or a cancellation in the chain. Nothing that is first sent after such an order has returned is signed, and no node answers a revoked device's read |
+| Holds | No debit or hold uses held money, no capture lacks funds, and only the payee ends a hold |
+| Draws | None pays a reference that the channel has paid |
+| Splits | One block has every part, and each part is credited or delivered once |
+| Answers | Each refusal's reason applies. Each status, list and prepared draw fits a state of the model that is no older than the earlier responses |
+
+| New schedule | Faults |
+| --- | --- |
+| `moves` | Now also to a new group. Two in three moves get a fault within 1.5 s of their announcement |
+| `mixed` | `moves`, `sites`, `leaders` and `overlapping` in turn, on one cluster |
+| `cache` | The files of the state caches are flipped, truncated, swapped and deleted while they are read |
+| `replace` | A server and a copy of the ledger are cut off with their peers' records, and replaced while they run. Those peers return with old or empty disks and old configurations, and reach only them. They must not join |
+| `small_destroy` | `destroy` with fewer channels |
+
+Each run had 4 or 5 cores, often shared with builds, and 25 to 160 s of load. **Final payments** are the 40 to 80 ordinary ones a second. **Sent after a revocation** counts transfers of which none may be signed.
+
+| Commit | Schedule, seed | Faults | Records | Final payments | Grantees' debits | Splits | Sent after a revocation | Exits paid exactly | Unresolved, s | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9ce781ea | `moves`, 1 | 2, and 5 moves | 48,253 | 5,538 | 1,043 | 201 | 1,418 | 22 of 22 | 4.1 | None |
+| 9ce781ea | `sites`, 1 | 5 | 45,070 | 5,694 | 1,121 | 197 | 1,564 | 18 of 18 | 4.5 | None |
+| 9ce781ea | `leaders`, 1 | 10 | 42,898 | 5,637 | 1,160 | 219 | 1,631 | 22 of 22 | 3.1 | None |
+| 9ce781ea | `small_destroy`, 1 | 2 | 18,210 | 1,352 | 283 | 60 | 495 | 71 of 71 | 3.6 | None |
+| 9ce781ea | `replace`, 1 | 2 | 46,635 | 4,216 | 1,180 | 215 | 1,937 | 20 of 20 | 4.9 | 1 false; see below |
+| 9ce781ea | `cache`, 1 | 49 | 31,350 | 3,560 | 729 | 134 | 1,295 | 15 of 15 | 5.6 | None |
+| 9ce781ea | `site_crash`, 1 | 6 | 50,498 | 5,397 | 1,103 | 213 | 1,275 | 31 of 31 | 2.9 | None |
+| 9ce781ea | `overlapping`, 1 | 16 | 43,177 | 5,638 | 870 | 152 | 1,435 | 19 of 19 | 3.0 | 3 false; see below |
+| 9ce781ea | `seal`, 1 | 5 | 54,547 | 4,290 | 817 | 126 | 1,259 | 103 of 103 | 4.3 | None |
+| e1ee02d9 | `replace`, 1 | 2 | 44,849 | 4,155 | 549 | 140 | 1,073 | 21 of 21 | 1.8 | None |
+| e1ee02d9 | `moves`, 2 | 3, and 5 moves | 42,330 | 5,724 | 954 | 198 | 1,732 | 21 of 21 | 2.8 | None |
+| e1ee02d9 | `disks`, 1 | 10 | 46,546 | 5,620 | 1,092 | 224 | 1,863 | 22 of 22 | 3.2 | None |
+| e1ee02d9 | `replace`, 2 | 2 | 45,080 | 3,244 | 294 | 46 | 817 | 19 of 19 | 2.4 | None |
+| e1ee02d9 | `destroy`, 1 | 2 | 16,927 | 1,865 | 157 | 38 | 261 | 133 of 133 | 4.5 | None |
+| 949afbc4 | `small_destroy`, 2 | 2 | 15,022 | 669 | 10 | 11 | 31 | 74 of 74 | 19.2 | None |
+| 949afbc4 | `mixed`, 3 | 12, and 2 moves | 81,380 | 7,118 | 2,104 | 406 | 2,994 | 25 of 25 | 4.3 | None |
+| 949afbc4 | `small_destroy`, 3 | 2 | 13,180 | 1,027 | 244 | 51 | 412 | 69 of 69 | 8.7 | None |
+
+- **No run lost anything or gave a wrong answer.** The runs of 949afbc4 also verify its signed ends and statuses. Their build preceded that commit's last edit, which only qualified the names of two nested types.
+  The first of them shared its cores with other builds and tests, and its median payment took 11 s.
+- **The four false violations were the checker's.** A draw was refused for funds in the block of a deposit, but its opening had been prepared before that. A resubmitted transfer got its first refusal's reason again.
+  Two later parts of an expired split got `unknown_prior_state`, [as documented](../docs/protocol.md#splits). The checker now allows exactly these, and both records pass.
+- **A [known wait](bugs/bug-returning-replica-waits-for-readmission.md) occurred unprovoked** in `replace`, 2. A replica that had just started was excluded, and the schedule killed the leader within a second. Three zones stalled for 31 s, until that leader returned.
+- **The documents lacked two facts,** which they now have: a hold's `period_millis` is 0, and so is a same-zone debit's `link_sequence`.
+
+### Can the checks fail?
+
+All 84 mutations of the first `small_destroy` record were detected by the expected check, 33 of them new. So were two later ones, of a signed end and a signed status. A build with three defects was also run.
+
+| Defect | Result |
+| --- | --- |
+| A split's limits and holds apply only to its first part; a freeze ignores grantees | 480 violations in six checks |
+| A replica joins beside one peer without fetching the revocations | At first undetected: `operator replace` had reached the old host, which stopped. So the first `replace` run above tested nothing of that rule. With the operator cut off from that host, the defective replica joined, and the later two runs show that the real one does not |
+
+### The leader's workers
+
+No simulated worker had taken over 0.2 ms, and no simulated entry was large enough for a worker to encode it. `SlowWorkerTest` delays them by up to 0.5 s, beside elections, a move and forged openings.
+It passed 40 seeds. Without the order of proposals or the check of openings it fails all of 3 seeds, and if a term's end keeps its unlogged proposals, 1 of 12.
+
 ## Not checked
 
-Latency, throughput and overload; full blocks; TLS and HTTP/2 to clients; delegates, grants and splits; credit frames; moves to a new group; home zones and the SDKs; key changes and rebuilds; the fallback; clock faults and damaged files; faults longer than 30 s other than `seal` and `halt`.
-A fault excuses every timing check while it lasts.
+Latency, throughput and overload; full blocks; TLS and HTTP/2 to clients; the bounds of grants and the turns at a sequence; home zones, the SDKs and the merchant server; key changes and rebuilds; the fallback;
+clock faults; damaged files other than the state cache's; unsynced writes, which a SIGKILL keeps. A stalled history loop was last checked at 2ed59757.
+A fault excuses every timing check while it lasts, and faults or recoveries covered most of each load.
