@@ -366,8 +366,8 @@ Every run places its servers in three sites. The table counts those in which a s
 | e1fc96dc | 5,500 | 2,195 | 1,141 | 0 |
 | e94a9929 | 7,500 | 2,985 | 1,558 | 1 |
 | 0875792c | 3,000 | 1,198 | 628 | 0 |
-| 949afbc4 | 2,000 | 792 | 422 | 0 |
-| Total | 35,000 | At least 12,344 | 7,247 | 5 |
+| 949afbc4 | 5,500 | 2,229 | 1,157 | 0 |
+| Total | 38,500 | At least 13,781 | 7,982 | 5 |
 
 | Seeds | Check | Cause | Disposition |
 | --- | --- | --- | --- |
