@@ -53,7 +53,7 @@ export class PaymentLookup {
     let searchFailure: TimeoutError | undefined;
     const knownSequence = this.state.sequence;
     const isConcurrent = payments.length < MIN_SCAN_PAYMENT_COUNT;
-    const ownHead = Promise.all([this.#readView(signal), this.channel.getEvidence({ signal })]);
+    const ownHead = this.#readOwnHead(signal);
     const [[view, evidence], searches, movedDebits] = await Promise.all([
       ownHead,
       isConcurrent
@@ -264,6 +264,18 @@ export class PaymentLookup {
       (await searchDebit(watchtowers.debits, payment, { signal })).debit ??
       (await this.otherChannels.findDebits([payment], undefined, signal))[0];
     return debit ? describeDebit(debit) : { ...payment, status: 'not_found' };
+  }
+
+  /** The view's time and exit flag rule out only later debits, so the evidence must have all earlier ones. */
+  async #readOwnHead(signal: AbortSignal): Promise<[ChannelView, ChannelEvidence]> {
+    const [view, first] = await Promise.all([this.#readView(signal), this.channel.getEvidence({ signal })]);
+    const evidence = getSequence(first.state) < view.sequence ? await this.channel.getEvidence({ signal }) : first;
+    const sequence = getSequence(evidence.state);
+    requireEvidence(
+      sequence >= view.sequence,
+      `the zone's evidence ends at sequence ${sequence}, but its view at ${view.sequence}`,
+    );
+    return [view, evidence];
   }
 
   async #readView(signal: AbortSignal): Promise<ChannelView> {
