@@ -18,7 +18,9 @@ function readHead(staleCount: number) {
     debits: {
       getPage: () =>
         Promise.resolve(
-          pageCount++ < staleCount ? { entries: [], headSequence: 0n } : { entries: [debit], headSequence: 1n },
+          pageCount++ < staleCount
+            ? { entries: [], headSequence: 0n }
+            : { entries: [debit], headSequence: 1n },
         ),
     },
   };
@@ -30,8 +32,12 @@ function readHead(staleCount: number) {
     save: () => undefined,
   };
   const otherChannels = { findDebits: () => Promise.resolve([]) };
-  const lookup = new PaymentLookup(channel as never, wallet as never, {} as never, otherChannels as never, () =>
-    Promise.resolve(),
+  const lookup = new PaymentLookup(
+    channel as never,
+    wallet as never,
+    {} as never,
+    otherChannels as never,
+    () => Promise.resolve(),
   );
   return lookup.readHead([payment], new AbortController().signal);
 }

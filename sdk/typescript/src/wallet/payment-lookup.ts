@@ -269,7 +269,8 @@ export class PaymentLookup {
   /** The view's time and exit flag rule out only later debits, so the evidence must have all earlier ones. */
   async #readOwnHead(signal: AbortSignal): Promise<[ChannelView, ChannelEvidence]> {
     const [view, first] = await Promise.all([this.#readView(signal), this.channel.getEvidence({ signal })]);
-    const evidence = getSequence(first.state) < view.sequence ? await this.channel.getEvidence({ signal }) : first;
+    const evidence =
+      getSequence(first.state) < view.sequence ? await this.channel.getEvidence({ signal }) : first;
     const sequence = getSequence(evidence.state);
     requireEvidence(
       sequence >= view.sequence,
