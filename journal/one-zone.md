@@ -42,7 +42,7 @@ Four zones offered 100,000 a second had not drained their cold start's backlog a
 ## The heap's target
 
 Two seconds of allocation let the replicas of `chaos overload` reach 1,158 MiB in its warm-up, against a limit of 1,024. The collector's work grows with the square of the rate, since both the frequency of its young collections
-and the payments that survive each follow the rate. So the target is now the rate's square over 512 MiB/s. By calculation, a zone's own process stays at its 448 MiB up to 480 MiB/s, and the target is 1.1 GiB instead of 1.5 at 750 MiB/s.
+and the payments that survive each follow the rate. So 274a3c72 made the target the rate's square over 512 MiB/s. By calculation, a zone's own process then stays at its 448 MiB up to 480 MiB/s, and the target is 1.1 GiB instead of 1.5 at 750 MiB/s.
 It is no hard bound: a faster machine's warm-up can still exceed the scenario's limit.
 
 The memory is paid for with CPU time. These are single runs of `bench --zones 1 --rate 22000 --shoppers 20000`, which saturates the four cores that it had. The loads of the table above were not run again.
@@ -51,6 +51,17 @@ The memory is paid for with CPU time. These are single runs of `bench --zones 1 
 | --- | --- | --- | --- |
 | Two seconds of allocation | 1,107 | 92 | 20,400 |
 | The rate's square | 822 | 111 | 18,300 |
+
+**The square was reverted.** It kept `chaos overload` at 935 MiB, but four zones then fell behind 100,000 payments a second. These model-run runs of `bench --rate 100000 --warmup-seconds 20 --seconds 8` alternated on 32 cores.
+The host withheld 25 core-seconds in the first run of the first row, and at most 7 in the others. Every receipt and balance was right.
+
+| Rule | Final a second | p99, ms | Zones' CPU a payment, µs | Peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| Two seconds of allocation, 99246a12 | 59,200; 96,900; 99,300 | 9,339; 406; 85 | 216; 138; 137 | 1,578; 1,467; 1,519 |
+| The rate's square, 274a3c72 | 56,100; 66,700; 69,300 | A miss; 6,042; 5,296 | 284; 223; 234 | 1,023; 1,016; 1,070 |
+
+The guess that the square would reach a similar target at high rates was wrong, probably because a small heap holds the rate down. So the scenario's memory limit is missed again.
+The runs of 87e117b2 to 949afbc4, which include [the full-size ones](where-the-time-goes.md#commit-3f058115) and [the comparison of releases](releases-compared.md), had the square, and were not repeated.
 
 A machine that serves one busy zone should therefore have a higher `-XX:SoftMaxHeapSize` in its `jvm.options`.
 

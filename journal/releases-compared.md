@@ -81,9 +81,10 @@ The host withheld at most 0.2 cores. Both loads had `--warmup-seconds 20 --secon
 | | p99, ms | | 72; 61; 70 |
 | | Server CPU a payment, µs | | 622; 624; 631 |
 
-**Neither sustains 100,000 a second, and today's code spends more CPU time on a payment.** The CPU time runs until the last outcome, so it includes any backlog of the warm-up.
-With a warm-up of 30 s, [03deea7 sustained this load](fairness.md#an-equal-share) at about 100 µs, and 8686e5ba completed 74,000 to 99,000 a second at 117 to 136 µs. Those were not timed again, so the regression from
-the first release stands, and may have grown.
+**Neither sustained 100,000 a second, and 0875792c spent more CPU time on a payment.** The CPU time runs until the last outcome, so it includes any backlog of the warm-up.
+The cause was mostly [a heap rule that has since been reverted](one-zone.md#the-heaps-target). Without it, two of three runs sustained that rate, for 176 µs. They did not alternate with the baseline.
+With a warm-up of 30 s, [03deea7 sustained this load](fairness.md#an-equal-share) at about 100 µs, and 8686e5ba completed 74,000 to 99,000 a second at 117 to 136 µs. Those were not timed again, and the CPU time a payment
+is still above the first release's.
 
 ## Calls
 

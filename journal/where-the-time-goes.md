@@ -244,7 +244,7 @@ One run of 120 s traced the tail. Its hosts were noisy: the median watchtower lo
 ### Commit 3f058115
 
 The machines are as above, and zone 0 has a group of its own. The reference ran on them afterwards: a p50 of 31 to 35 ms, and a p99 of 64, 65, 63, 61 and 65 ms, whose median is **64 ms**.
-Every payment became final, and every receipt and balance was right. Later commits changed no server's path of a plain payment.
+Every payment became final, and every receipt and balance was right. Later commits changed no server's path of a plain payment, but [restored a larger heap target](one-zone.md#the-heaps-target) at high allocation rates.
 
 | Run | p50; p99; p99.9; slowest, ms | Hot merchant's p50; p99 | CPU of gateways; zones; watchtowers, µs | Generator, µs | Zones'; watchtowers' KB |
 | --- | --- | --- | --- | --- | --- |

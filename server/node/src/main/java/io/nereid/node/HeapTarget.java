@@ -19,9 +19,6 @@ final class HeapTarget {
   /** A burst of a second does not raise the target. */
   private static final int SMOOTHING_DIVISOR = 4;
 
-  /** At this allocation a period, the target lasts for one period. */
-  private static final long UNIT_RATE_BYTES = 512 << 20;
-
   private HeapTarget() {}
 
   /** Does nothing under another collector. */
@@ -39,15 +36,12 @@ final class HeapTarget {
 
   /**
    * A collection's cost does not depend on the garbage, so its room grows with the live data, and
-   * with the square of {@code allocatedBytes} a period: both the frequency of young collections and
-   * the payments that survive each follow that rate (journal/one-zone.md).
+   * lasts for two periods of {@code allocatedBytes} each (journal/one-zone.md).
    */
   static long computeTarget(
       long configuredBytes, long liveBytes, long allocatedBytes, long maxBytes) {
     // The rest of the limit is the collector's reserve against an allocation stall.
-    long rateTarget =
-        Math.min(
-            (long) ((double) allocatedBytes * allocatedBytes / UNIT_RATE_BYTES), maxBytes / 4 * 3);
+    long rateTarget = Math.min(2 * allocatedBytes, maxBytes / 4 * 3);
     return Math.clamp(Math.max(2 * liveBytes, rateTarget), configuredBytes, maxBytes);
   }
 

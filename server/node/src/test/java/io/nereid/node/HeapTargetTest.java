@@ -13,9 +13,8 @@ class HeapTargetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"450, 448", "768, 1152", "1024, 2048", "5000, 3000"})
-  void followsTheAllocationRateUpToThreeQuartersOfTheLimit(long allocatedMib, long expectedMib) {
-    assertThat(HeapTarget.computeTarget(448L << 20, 100L << 20, allocatedMib << 20, 4_000L << 20))
-        .isEqualTo(expectedMib << 20);
+  @CsvSource({"500, 1000", "1200, 2400", "5000, 3000"})
+  void followsTheAllocationRateUpToThreeQuartersOfTheLimit(long allocatedBytes, long expected) {
+    assertThat(HeapTarget.computeTarget(1_000, 100, allocatedBytes, 4_000)).isEqualTo(expected);
   }
 }
