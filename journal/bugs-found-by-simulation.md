@@ -356,7 +356,7 @@ snapshot's page, which was read before the checksum, and looked like a later rel
 
 ## The sweep with sites, grants and moves
 
-The seeds from 400000008 ran at idle priority beside other work, in batches, each on the newest build. The aims were 100,000 seeds and 50,000 with sites, and **both were missed** for lack of CPU time.
+The seeds from 400000008 ran at idle priority beside other work, in batches, each on the newest build. Another 6,000 began at 500000000. The aims were 100,000 seeds and 50,000 with sites, and **both were missed** for lack of CPU time.
 Every run places its servers in three sites. The table counts those in which a site was silent, and among them those that had to pay within 15 s of a second site's failure.
 
 | Commit | Seeds | A silent site | With the bound of 15 s | Failures |
@@ -366,14 +366,15 @@ Every run places its servers in three sites. The table counts those in which a s
 | e1fc96dc | 5,500 | 2,195 | 1,141 | 0 |
 | e94a9929 | 7,500 | 2,985 | 1,558 | 1 |
 | 0875792c | 3,000 | 1,198 | 628 | 0 |
-| 949afbc4 | 5,500 | 2,229 | 1,157 | 0 |
-| Total | 38,500 | At least 13,781 | 7,982 | 5 |
+| 949afbc4 | 22,000 | 8,827 | 4,576 | 1 |
+| Total | 55,000 | At least 20,379 | 11,401 | 6 |
 
 | Seeds | Check | Cause | Disposition |
 | --- | --- | --- | --- |
 | 400000488, 400002542, 400006897, and 73200571 on 01aa49eb | `ClientCall` | The Java SDK did not wait for the next key to confirm a grant | [Fixed](bugs/bug-grant-under-retired-key-throws.md) |
 | 400007377 | `ClientCall` | The check was wrong. The ledger stored a seal and stopped before its listeners ran, so the check did not know of the seal that a client then reported | The check also reads the head that a ledger recovers. The seed passes on its own build with that change |
 | 400024483, and 30 on the same commit | `WalletVerdicts` | A wrong answer: a restored wallet that had exited denied a payment of its chain | [Fixed](bugs/bug-exited-wallet-denies-its-payment.md). Both seeds pass on their own build with the fix |
+| 400043276 | `NoException` | The ledger's leader could not read an old block, and kept leading | [Open](bugs/bug-ledger-leader-keeps-unreadable-block.md) |
 
 **Additions.** From 861d0b95 on, every run has the topology's gossip and the fetch of revocations at a start, and from e1fc96dc on slow worker threads. Neither has caused a failure.
 A timeout in the harness escaped as an `AssertionError`, which would have ended a sweep. It is now the seed's failure.

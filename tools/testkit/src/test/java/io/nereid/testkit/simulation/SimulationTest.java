@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The seeds that CI runs. docs/simulation.md describes longer runs. */
 class SimulationTest {
@@ -28,6 +29,15 @@ class SimulationTest {
         3034550, 3039547, 3041252, 3043199, 3046859, 3048664, 3048997, 3050218, 3053694, 3054863,
         3055457, 3058488, 3058769, 3059038, 3063919, 3065234, 3043743, 3055300, 50005382, 91088811,
         91099830, 94401048, 94407710, 5100076, 162, 7000582, 1834);
+  }
+
+  /** A change to the workload can shift this seed, which then needs a directed test instead. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/bug-ledger-leader-keeps-unreadable-block.md",
+      withExceptions = AssertionError.class)
+  void servesALedgerBlockThatOnlyTheLeaderCannotRead() {
+    assertThat(SeedRunner.runSeeds(400_043_276, 1, 1, _ -> {}, _ -> {}).failures()).isEmpty();
   }
 
   @Test
